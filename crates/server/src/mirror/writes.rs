@@ -38,6 +38,8 @@ pub async fn relay(
     // A write may be sent to every upstream at once. One member may have half of the turns, so that it cannot shut others out.
     let at_once = (sockets::for_writes().min(sockets_max) / upstreams.count()).max(2);
     let (turns, mut turns_by_member) = (Arc::new(Semaphore::new(at_once)), BTreeMap::new());
+    // Each of a member's two lanes leaves one of those to the other, so a stolen staff key cannot hold up its revocation.
+    let (lane_turns_max, mut turns_by_lane) = ((at_once / 2 - 1).max(1), BTreeMap::new());
     let limits = Limits { timeout: TRYING_TIME, ..Limits::default() };
     // A client for each write, since replies to one client overtake each other. They share a reading, and whom to ask first.
     let (clock, reliable) =
@@ -52,13 +54,16 @@ pub async fn relay(
             }
             Some(transaction) = news.recv() => transaction,
         };
-        let member = mempool.signer_of(transaction.id()).map(|signer| signer.member);
+        let signer = mempool.signer_of(transaction.id());
+        let lane_turns =
+            turns_by_lane.entry(signer).or_insert_with(|| Arc::new(Semaphore::new(lane_turns_max))).clone();
+        let member = signer.map(|signer| signer.member);
         let own_turns = turns_by_member.entry(member).or_insert_with(|| Arc::new(Semaphore::new(at_once / 2))).clone();
         let (upstreams, turns) = (upstreams.clone(), turns.clone());
         let (clock, reliable, service, mempool) = (clock.clone(), reliable.clone(), service.clone(), mempool.clone());
         tokio::spawn(async move {
-            let Ok(_turn) = timeout(TRYING_TIME, async { (own_turns.acquire().await, turns.acquire().await) }).await
-            else {
+            let turn = async { (lane_turns.acquire().await, own_turns.acquire().await, turns.acquire().await) };
+            let Ok(_turn) = timeout(TRYING_TIME, turn).await else {
                 mempool.remove([&transaction]);
                 return service.intake.turn_away(transaction.id());
             };

@@ -11,10 +11,11 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::runtime::Runtime;
-use troth_model::Submission;
+use troth_model::{SecretKey, SignedTransaction, Submission};
 
 use crate::{
     harness::{Site, until},
+    import_records::grant,
     mirrors::{status, url},
     overload::{sign, submission},
     relay::relay,
@@ -70,27 +71,9 @@ fn strangers_on_both_ports_leave_a_server_the_files_that_it_needs() {
 fn one_members_writes_leave_a_mirror_its_files_and_room_for_other_members() {
     troth_server::make_room_for_sockets().unwrap();
     let mut site = Site::openhand(4);
-    let (voter, mirror, network) = (url(&site, 0), url(&site, 4), site.network());
-    let mut flood = sign(&site, &Runtime::new().unwrap(), 1)[0].transaction();
-    let flood = Vec::from_iter((0..600_u128).map(|n| {
-        flood.salt = n.to_le_bytes();
-        submission(&network, &flood.clone().sign(network.id, &site.key()))
-    }));
-
-    // The upstream never answers charity 1's writes, as if they stood in a long queue.
-    let (signer, (holds, held)) = (site.key().public().0, mpsc::channel());
-    let upstream = relay(move |request| {
-        if request.target.starts_with("/v1/submit") && request.body.windows(32).any(|bytes| bytes == signer) {
-            let (hold, released) = mpsc::channel::<()>();
-            holds.send(hold).ok()?;
-            released.recv().ok()?;
-        }
-        request.pass_to(&voter)
-    });
-    let listen = mirror.trim_start_matches("http://");
-    let args = format!("mirror net/mirror-4 --network net/network.json --listen {listen} --follow {upstream}");
-    site.spawn_aloud(4, with_files(&site, 512, &args));
-    until("the mirror has caught up", || status(&site, 4)["ready"] == true);
+    let (key, mirror) = (site.key(), url(&site, 4));
+    let (flood, listen) = (writes_by(&site, &key, 600), mirror.trim_start_matches("http://"));
+    let held = start_mirror_with_stuck_writes(&mut site, &key);
     let files = format!("/proc/{}/fd", site.read("net/mirror-4/pid").trim());
 
     for some in flood.chunks(20) {
@@ -106,6 +89,51 @@ fn one_members_writes_leave_a_mirror_its_files_and_room_for_other_members() {
     let options = ["--server", &mirror, "--key", "net/keys/charity-2.key"];
     site.sql_with(&options, "INSERT INTO funds (id, charity) VALUES (20, 2)").expect("committed");
     assert!(held.try_recv().is_ok(), "none of the flood was passed on");
+}
+
+/// The mirror gives a write up after 10 s, so the revocation must commit before that has made room.
+#[test]
+fn a_staff_keys_writes_do_not_hold_up_its_revocation_at_a_mirror() {
+    let mut site = Site::openhand(4);
+    let (staff, mirror) = (grant(&site, "ana.key"), url(&site, 4));
+    let key = SecretKey::from_hex(&site.read("ana.key")).unwrap();
+    // With its limit on files, the mirror passes on 53 writes of a member at once.
+    let flood = writes_by(&site, &key, 60);
+    let held = start_mirror_with_stuck_writes(&mut site, &key);
+    let _sockets = Vec::from_iter(flood.iter().map(|one| send(mirror.trim_start_matches("http://"), one)));
+    until("the mirror has taken them", || status(&site, 4)["pending"] == flood.len());
+    site.sql_with(&["--server", &mirror, "--timeout", "8"], &format!("REVOKE KEY '{staff}'")).expect("committed");
+    assert!(held.try_recv().is_ok(), "none of the flood was passed on");
+}
+
+fn writes_by(site: &Site, key: &SecretKey, count: u128) -> Vec<Submission> {
+    let (network, mut write) = (site.network(), sign(site, &Runtime::new().unwrap(), 1)[0].transaction());
+    Vec::from_iter((0..count).map(|n| {
+        (write.signer, write.salt) = (key.public(), n.to_le_bytes());
+        submission(&network, &write.clone().sign(network.id, key))
+    }))
+}
+
+/// Starts mirror 4. Its upstream answers no write of `key`, as if those stood in a long queue, and the result hears of each.
+fn start_mirror_with_stuck_writes(site: &mut Site, key: &SecretKey) -> mpsc::Receiver<mpsc::Sender<()>> {
+    let (voter, mirror, signer, (holds, held)) = (url(site, 0), url(site, 4), key.public(), mpsc::channel());
+    let network = site.network().id;
+    let signer_of = move |body: &[u8]| {
+        SignedTransaction::decode(network, &Submission::decode(body).unwrap().transaction).unwrap().signer()
+    };
+    let upstream = relay(move |request| {
+        if request.target.starts_with("/v1/submit") && signer_of(&request.body) == signer {
+            let (hold, released) = mpsc::channel::<()>();
+            holds.send(hold).ok()?;
+            released.recv().ok()?;
+        }
+        request.pass_to(&voter)
+    });
+    let listen = mirror.trim_start_matches("http://");
+    let args = format!("mirror net/mirror-4 --network net/network.json --listen {listen} --follow {upstream}");
+    site.spawn_aloud(4, with_files(site, 512, &args));
+    until("the mirror has caught up", || status(site, 4)["ready"] == true);
+    held
 }
 
 fn send(address: &str, submission: &Submission) -> TcpStream {
