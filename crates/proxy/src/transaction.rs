@@ -120,6 +120,10 @@ impl Transaction {
         let (seen_count, mut rows_written) = (seen.len(), 0);
         // A write that shows no rows need not wait for a time reading: if a later height would differ, the commit aborts.
         let is_pinned = is_repeatable || matches!(&command, Command::PlannedWrite(plan) if plan.headings.is_empty());
+        // The draft sees only a part of the transaction. See also `write` for what a guard cannot do.
+        if is_repeatable || self.has_savepoint() || self.has_read() || self.writes() > WritePlan::GUARDED_ROWS_MAX {
+            draft.report_reads();
+        }
         draft.run(Command::Write(seen), &catalogue)?;
         let reading = draft.run(command, &catalogue)?.expect("a query has a reading");
         let reading = reading.as_old_as(self.date.filter(|_| is_pinned && self.has_read()));

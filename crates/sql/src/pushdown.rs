@@ -17,7 +17,7 @@ use troth_model::{ColumnId, Query, Rules, Scan, Table, wire};
 
 use crate::{Dialect, Plan};
 
-pub use fixed_point::{aligned, as_cell, for_servers};
+pub use fixed_point::{aligned, for_servers};
 pub use join::NoKey;
 pub use lower::{Lowering, is_decodable, whole_seconds};
 

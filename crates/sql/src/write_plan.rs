@@ -1,12 +1,14 @@
 //! A write with `ON CONFLICT` or `RETURNING`. Validators know neither clause, so the client works both out from proven rows.
 //!
 //! It first reads the rows that the write depends on, as part of its transaction. From those, [`WritePlan::resolve`] makes plain
-//! statements and the rows to return. If another write changes what was read, the transaction aborts.
+//! statements and the rows to return. If another write changes what was read, the transaction aborts,
+//! unless it can use [`ResolvedWrite::guarded`].
 //!
 //! Only validators know a row's version, the block's time and a generated UUID. A write that returns those must commit first,
 //! and its rows are then read from the table's history: see [`WritePlan::read_of_written`].
 
 mod conflict;
+mod guarded;
 mod identity;
 mod ordering;
 mod trial;
@@ -50,6 +52,8 @@ pub struct WritePlan {
 #[derive(Debug, Default)]
 pub struct ResolvedWrite {
     pub statements: Vec<Statement>,
+    /// Statements that can take their place, and for which the read need not be reported.
+    pub guarded: Option<Vec<Statement>>,
     pub returned: Vec<Vec<Datum>>,
     /// How many rows it inserts, updates or deletes.
     pub count: u64,
@@ -111,11 +115,12 @@ impl WritePlan {
     /// `found` is the answer to [`Self::read`]. `last_id` counts only if there is a [`Self::read_of_greatest_id`].
     pub fn resolve(&self, found: Vec<Vec<Datum>>, last_id: i128) -> Result<ResolvedWrite, ValueError> {
         let found = as_rows(found);
-        let mut statements = vec![self.statement.clone()];
+        let (mut statements, mut guarded) = (vec![self.statement.clone()], None);
         let mut rows = match (&self.statement, &self.on_conflict) {
             (Statement::Insert { rows, .. }, Some(conflict)) => {
                 statements.clear();
-                conflict.resolve(self, rows, found, &mut statements)?
+                guarded = self.may_be_guarded(conflict, rows.len()).then(Vec::new);
+                conflict.resolve(self, rows, found, &mut statements, &mut guarded)?
             }
             (Statement::Insert { rows, .. }, None) => rows.iter().map(|values| with_hidden(values)).collect(),
             (Statement::Update { set, .. }, _) => {
@@ -125,7 +130,7 @@ impl WritePlan {
         };
         statements.extend(self.number(&mut rows, last_id)?);
         rows.iter_mut().for_each(|row| self.fill_in(row));
-        Ok(ResolvedWrite { statements, returned: self.returned(&rows)?, count: rows.len() as u64 })
+        Ok(ResolvedWrite { statements, guarded, returned: self.returned(&rows)?, count: rows.len() as u64 })
     }
 
     /// A column that `RETURNING` reads, and whose value is known only once the write has committed.

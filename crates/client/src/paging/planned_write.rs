@@ -31,6 +31,7 @@ enum Stage {
     },
     Resolved {
         statements: Vec<Statement>,
+        guarded: Option<Vec<Statement>>,
         count: u64,
     },
     Committed(Version),
@@ -101,6 +102,11 @@ impl PagedQuery {
         if let Stage::Resolved { count, .. } = self.write.as_ref()?.stage { Some(count) } else { None }
     }
 
+    /// See [`ResolvedWrite::guarded`].
+    pub(crate) fn take_guarded(&mut self) -> Option<Vec<Statement>> {
+        if let Stage::Resolved { guarded, .. } = &mut self.write.as_mut()?.stage { guarded.take() } else { None }
+    }
+
     /// What it adds to its transaction, besides the ranges of its last query. `None` if it is a write that has failed.
     pub(crate) fn take_write(&mut self) -> Option<(Vec<Statement>, Vec<Range>)> {
         match self.write.take().map(|write| (write.stage, write.ranges)) {
@@ -152,8 +158,8 @@ impl PagedQuery {
             if let Some((warrant, time)) = self.warrant.as_ref().zip(self.shared.dated) {
                 Arc::make_mut(&mut write.plan).foresee(warrant.as_of, time);
             }
-            let ResolvedWrite { statements, returned, count } = write.plan.resolve(found, last_id)?;
-            write.stage = Stage::Resolved { statements, count };
+            let ResolvedWrite { statements, guarded, returned, count } = write.plan.resolve(found, last_id)?;
+            write.stage = Stage::Resolved { statements, guarded, count };
             returned
         } else {
             write.plan.returned_by_commit(found)?

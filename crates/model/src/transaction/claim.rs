@@ -1,6 +1,9 @@
 //! Claims about totals, which servers check as a transaction commits. Nothing is read beforehand, so nothing conflicts.
 
-use crate::{Cell, ColumnId, Comparison, Condition, Expression, Measure, Scalar, Table, TableId, Undefined, row};
+use crate::{
+    Cell, ColumnId, Comparison, Condition, Expression, Height, Measure, Range, Scalar, Table, TableId, Undefined,
+    Version, row,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// One number about the rows that meet a condition. Unlike in a query, a sum of no rows is 0.
@@ -40,6 +43,12 @@ impl Guard {
             Expression::Arithmetic(crate::Operator::Add, Expression::Column(ColumnId(0)).into(), marked(0).into());
         let claim = Claim { left, comparison: Comparison::Equal, right: marked(count as i64) };
         Self { figures: vec![(table, Figure { condition, measure: None })], claim }
+    }
+
+    /// Checks that no live row of `range` was written after `height`.
+    pub fn of_no_new_row(range: &Range, height: Height) -> Self {
+        let is_new = Condition::Compare(ColumnId::SINCE, Comparison::Greater, Version::end_of(height).0.into());
+        Self::of_count(range.table, Condition::And(vec![range.condition.clone(), is_new]), 0)
     }
 
     /// It never holds, so a transaction that ends in it shows whether its writes would commit, and stores nothing.

@@ -51,7 +51,7 @@ impl Session<'_> {
         loop {
             let (_, count) = transaction.write_planned(&mut self.ledger, reading.clone(), is_repeatable)?;
             // A read after an abort is newer than this statement, so it needs no commit to show that there is nothing to do.
-            if has_aborted && transaction.writes() == 0 {
+            if has_aborted && count == 0 {
                 return Ok((None, count));
             }
             tries_left -= 1;

@@ -9,7 +9,7 @@ use troth_model::{
 use super::value::{Typed, column_value};
 use super::{Binder, find_columns, find_stored_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
-use crate::pushdown::{as_cell, for_servers, is_decodable};
+use crate::pushdown::for_servers;
 use crate::syntax::{Assigned, Delete, Expr, Form, Insert, Name, Update};
 use crate::{Formula, Kind, Operand, grammar};
 
@@ -161,8 +161,7 @@ impl<'a> Binder<'a> {
         if let Formula::Constant(constant) = &formula {
             return self.fitting(constant, column, *span).map(Expression::Value);
         }
-        let lowered = as_cell(formula, &column.kind).and_then(|cell| self.lowering().expression(&cell));
-        lowered.filter(is_decodable).ok_or_else(|| beyond_servers(*span))
+        self.lowering().assignment(formula, &column.kind).ok_or_else(|| beyond_servers(*span))
     }
 
     pub(super) fn fitting(

@@ -73,33 +73,46 @@ impl OnConflict {
     }
 
     /// Adds the statements that do the work to `statements`, and returns the rows that they write.
+    /// It adds their [guarded form](super::guarded) to `guarded`, or makes that `None`.
     pub(super) fn resolve(
         &self,
         plan: &WritePlan,
         proposed: &[Vec<Value>],
         found: Vec<Row>,
         statements: &mut Vec<Statement>,
+        guarded: &mut Option<Vec<Statement>>,
     ) -> Result<Vec<Row>, ValueError> {
         let (mut holders, mut written, table) = (self.holders(&found), Vec::new(), plan.table_id);
         let mut steps = Vec::new();
         for values in proposed {
             let mut row = with_hidden(values);
-            let holder = self.keys(&row).find_map(|key| holders.get(&key).copied());
+            let holder = self.keys(&row).find_map(|key| Some((*holders.get(&key)?, key.0)));
             // PostgreSQL applies each CHECK before it looks for a conflict. Validators will reject such a row's INSERT.
             let holder = holder.filter(|_| !breaks_a_check(&plan.table, &row));
-            match (holder, &self.update) {
+            if let (Some(guarded), Some((Some(place), arbiter))) = (&mut *guarded, holder) {
+                guarded.push(plan.guard_of(&found[place], &self.arbiters[arbiter]));
+            }
+            match (holder.map(|(place, _)| place), &self.update) {
                 (None, _) => {
+                    *guarded = None;
                     steps.push(Step { statement: Statement::Insert { table, rows: vec![values.clone()] }, old: None })
                 }
                 (Some(_), None) => continue,
                 (Some(None), Some(_)) => return Err(AFFECTED_TWICE),
                 (Some(Some(place)), Some(update)) => {
                     let old = &found[place];
-                    let Some(set) = update.set_for(plan, &[&old[..], &row].concat())? else { continue };
+                    let both = [&old[..], &row].concat();
+                    let Some(set) = update.set_for(plan, &both)? else { continue };
                     row = plan.updated(old, &set)?;
                     self.keys(old).for_each(|key| _ = holders.remove(&key));
-                    let is_same = |&column: &ColumnId| Condition::equal(column, old[column.index()].clone());
-                    let condition = Condition::And(plan.table.primary_key.iter().map(is_same).collect());
+                    let condition = plan.same_row(old, &[]);
+                    *guarded = guarded.take().and_then(|mut guarded| {
+                        let set = plan.relative_set(update, set.clone(), &both)?;
+                        // Validators' arithmetic on digits can overflow where the client's does not.
+                        plan.updated(old, &set).ok().filter(|same| *same == row)?;
+                        guarded.push(Statement::Update { table, set, condition: condition.clone() });
+                        Some(guarded)
+                    });
                     steps.push(Step { statement: Statement::Update { table, set, condition }, old: Some(old) });
                 }
             }

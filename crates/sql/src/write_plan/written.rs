@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use troth_model::{ColumnId, Condition, Datum, Statement, Value, Version, Versions};
+use troth_model::{ColumnId, Condition, Datum, Statement, Value, Version, Versions, sorting};
 
 use super::{OnConflict, Row, WritePlan, as_rows, with_hidden};
 use crate::{Plan, ValueError};
@@ -53,7 +53,7 @@ impl WritePlan {
         let mut ways = BTreeMap::<_, Vec<_>>::new();
         proposed.iter().enumerate().for_each(|(place, row)| ways.entry(given(row)).or_default().push(place));
         let mut ways = Vec::from_iter(ways);
-        ways.sort_by_key(|(columns, _)| usize::MAX - columns.len());
+        sorting::sort_by(&mut ways, |(a, _), (b, _)| b.len().cmp(&a.len()));
         ways.extend(arbiters.map(|key| (key.iter().map(|id| id.index()).collect(), (0..proposed.len()).collect())));
 
         let identity = self.table.columns.iter().position(|column| column.is_identity()).unwrap_or(0);
@@ -61,7 +61,7 @@ impl WritePlan {
         for (columns, places) in ways {
             let key = |row: &Row| Vec::from_iter(columns.iter().map(|&n| row[n].clone()));
             let mut alike = BTreeMap::<_, Vec<_>>::new();
-            rows.sort_by(|a, b| b[identity].cmp(&a[identity]));
+            sorting::sort_by(&mut rows, |a, b| b[identity].cmp(&a[identity]));
             rows.into_iter().for_each(|row| alike.entry(key(&row)).or_default().push(row));
             for place in places {
                 placed[place] = placed[place].take().or_else(|| alike.get_mut(&key(&proposed[place]))?.pop());

@@ -285,15 +285,98 @@ fn an_upsert_of_many_keys_that_share_their_first_columns_reads_only_those() {
     assert_eq!(end(&mut chain, session, "COMMIT").ending, Ending::Committed);
 }
 
+const HOT: &str =
+    "CREATE TABLE hot (id INT PRIMARY KEY, name TEXT UNIQUE, n INT, sum NUMERIC(10, 2), note TEXT, at TIMESTAMPTZ)";
+const ADD: &str = "INSERT INTO hot VALUES (1, 'a', 5) ON CONFLICT (id) DO UPDATE SET n = hot.n + excluded.n";
+const RIVAL: &str = "UPDATE hot SET n = n + 100, sum = sum + 0.07";
+
+fn hot_chain() -> TestChain {
+    let mut chain = TestChain::new(HOT);
+    commit(&mut chain, 0, "INSERT INTO hot VALUES (1, 'a', 10, 1.25), (2, 'b', 20, -1.25)");
+    chain
+}
+
+fn hot_rows(chain: &TestChain) -> String {
+    shown(&chain.select("SELECT id, name, n, sum, note FROM hot ORDER BY id").rows)
+}
+
+/// Lets `rival` commit between the `statements` and their commit, and returns whether that succeeded. The rows must then be
+/// as if they had run after it.
+fn commits_after(rival: &str, statements: &[&str]) -> bool {
+    let open = |chain: &TestChain, first: &[&str]| {
+        let mut session = begin(chain);
+        first.iter().chain(statements).for_each(|sql| drop(chain.run(&mut session, sql).unwrap()));
+        session
+    };
+    let (mut raced, mut serial) = (hot_chain(), hot_chain());
+    let session = open(&raced, &[]);
+    commit(&mut raced, 1, rival);
+    commit(&mut serial, 1, rival);
+    let ending = end(&mut raced, session, "COMMIT").ending.for_writer();
+    if ending == Ending::Committed {
+        // After a query, the client computes the new rows itself.
+        let session = open(&serial, &["SELECT count(*) FROM hot"]);
+        assert_eq!(end(&mut serial, session, "COMMIT").ending, Ending::Committed);
+    }
+    assert!(!matches!(ending, Ending::Rejected(_)), "{statements:?} after {rival}: {ending:?}");
+    assert_eq!(hot_rows(&raced), hot_rows(&serial), "{statements:?} after {rival}");
+    ending == Ending::Committed
+}
+
+fn upsert_of_both(conflict: &str) -> String {
+    format!("INSERT INTO hot VALUES (1, 'a', 5, 0.5, 'X'), (2, 'b', -3, NULL, 'Y') ON CONFLICT {conflict}")
+}
+
+#[test]
+fn upserts_that_add_to_one_row_do_not_abort_each_other() {
+    for conflict in [
+        "(id) DO UPDATE SET n = hot.n + 5",
+        "(id) DO UPDATE SET n = hot.n + excluded.n, sum = hot.sum - excluded.sum, at = now()",
+        "(id) DO UPDATE SET n = hot.n / excluded.n, sum = hot.sum * excluded.sum * 1.175",
+        "(id) DO UPDATE SET n = round(hot.sum * 10), sum = round(hot.sum + abs(excluded.n), 1)",
+        "(id) DO UPDATE SET id = excluded.id, note = lower(excluded.note)",
+        "(id) DO UPDATE SET n = hot.n + excluded.n WHERE excluded.n > 0",
+        "(name) DO UPDATE SET n = hot.n + excluded.n, id = hot.id + hot.n",
+        "(id) DO NOTHING",
+        "DO NOTHING",
+    ] {
+        let upsert = upsert_of_both(conflict);
+        assert!(commits_after(RIVAL, &[&upsert]), "{conflict}");
+        assert!(commits_after(RIVAL, &[ADD, &upsert, "UPDATE hot SET n = n * 2"]), "{conflict}");
+        for rival in ["DELETE FROM hot WHERE id = 2", "UPDATE hot SET id = 3, name = 'c' WHERE id = 1"] {
+            assert!(!commits_after(rival, &[&upsert]), "{conflict} after {rival}");
+        }
+    }
+}
+
+#[test]
+fn an_upsert_aborts_if_a_value_that_the_client_has_used_changes() {
+    for conflict in [
+        "(id) DO UPDATE SET n = hot.n + 5 WHERE hot.n < 50",
+        "(id) DO UPDATE SET n = 5 WHERE hot.n > 50",
+        "(id) DO UPDATE SET n = hot.n + 5 RETURNING n",
+    ] {
+        assert!(!commits_after(RIVAL, &[&upsert_of_both(conflict)]), "{conflict}");
+    }
+    let by_name = upsert_of_both("(name) DO UPDATE SET n = excluded.n");
+    assert!(!commits_after("UPDATE hot SET id = 3 - id", &[&by_name]));
+    assert!(!commits_after("UPDATE hot SET name = 'c' WHERE id = 1", &[&by_name]));
+    let query = "SELECT n FROM hot WHERE id = 1";
+    assert!(!commits_after(RIVAL, &[query, ADD]) && !commits_after(RIVAL, &[ADD, query]));
+}
+
+#[test]
+fn a_query_after_an_upsert_shows_the_height_that_the_upsert_read() {
+    let mut chain = hot_chain();
+    let mut session = begin(&chain);
+    rows(&chain, &mut session, ADD);
+    commit(&mut chain, 1, "DELETE FROM hot");
+    assert_eq!(rows(&chain, &mut session, "SELECT n FROM hot WHERE id = 1"), "15");
+}
+
 #[test]
 #[should_panic(expected = "FA5:")]
-fn upserts_that_add_to_one_row_do_not_abort_each_other() {
-    let mut chain = TestChain::new(SCHEMA);
-    commit(&mut chain, 0, "INSERT INTO jars (id, coins) VALUES (1, 10)");
-    let upsert = "INSERT INTO jars (id, coins) VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET coins = jars.coins + 5";
-    let mut sessions = [begin(&chain), begin(&chain)];
-    sessions.iter_mut().for_each(|session| drop(rows(&chain, session, upsert)));
-    for session in sessions {
-        assert_eq!(end(&mut chain, session, "COMMIT").ending, Ending::Committed, "FA5: plain updates would commit");
-    }
+fn an_upsert_that_only_the_client_can_compute_commits_on_a_hot_row() {
+    let upsert = upsert_of_both("(id) DO UPDATE SET n = greatest(hot.n, excluded.n)");
+    assert!(commits_after(RIVAL, &[&upsert]), "FA5: PostgreSQL would wait, and compute it again");
 }

@@ -2,7 +2,7 @@
 
 use crate::*;
 use troth_client::{Action, Invalid, Session};
-use troth_model::Datum;
+use troth_model::{Datum, Ending};
 use troth_testkit::Ran;
 use troth_verify::{AnswerError, Unforeseen};
 
@@ -29,7 +29,9 @@ impl Network {
     fn commit(&mut self, mut session: Session) -> String {
         let Ok(Ran::Commit(body)) = self.chain.run(&mut session, "COMMIT") else { panic!("it cannot commit") };
         let transaction = self.chain.sign(&key(1), body);
-        code(&self.include(transaction))
+        let receipt = self.include(transaction);
+        assert!(!matches!(receipt.ending.clone().for_writer(), Ending::Rejected(_)), "{receipt:?}");
+        code(&receipt)
     }
 }
 
@@ -42,12 +44,16 @@ fn with_a_gift() -> Network {
 
 #[test]
 fn an_upsert_aborts_if_its_key_is_dropped_before_it_commits() {
-    for (target, ending) in [("", "conflict"), ("(donor)", "conflict"), ("(id)", COMMITTED)] {
+    for (target, ending) in [("", "guard_failed"), ("(donor)", "guard_failed"), ("(id)", COMMITTED)] {
         let mut network = with_a_gift();
         let upsert = format!("INSERT INTO gifts VALUES (2, 'ana') ON CONFLICT {target} DO NOTHING");
-        let session = network.begin_by(network.chain.catalogue(), &upsert);
+        let [guarded, reading] =
+            ["", " RETURNING id"].map(|end| network.begin_by(network.chain.catalogue(), &format!("{upsert}{end}")));
         network.pass("ALTER TABLE gifts DROP CONSTRAINT once");
-        assert_eq!(network.commit(session), ending, "{upsert}");
+        assert_eq!(network.commit(guarded), ending, "{upsert}");
+        if ending != COMMITTED {
+            assert_eq!(network.commit(reading), "conflict", "{upsert}");
+        }
     }
 }
 
@@ -77,7 +83,7 @@ fn do_nothing_goes_by_a_unique_whose_job_is_pending_and_aborts_if_that_job_fails
     assert_eq!(network.commit(early), COMMITTED);
     assert_eq!(network.rows("SELECT count(*) FROM notes"), ["2"]);
     network.finish_jobs();
-    assert_eq!(network.commit(late), "conflict");
+    assert_eq!(network.commit(late), "guard_failed");
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl Comparands {
 
     pub(super) fn as_guard_failure(&self) -> String {
         if self.are_counts() {
-            "another write has taken an id that an INSERT returned, or changed how many rows a write touches".into()
+            "another write has taken an id that an INSERT returned, or changed how many rows a write touches, or the schema that an upsert went by".into()
         } else {
             format!("a guard failed: {self} is not true")
         }

@@ -1,24 +1,25 @@
-//! An upsert that finds nothing to do must not rest on a row that another client has since changed.
+//! An upsert must not rest on a row that another client has since changed.
 
 use super::{KEY, Proxy, said, site_on};
 use crate::{harness::Site, mirrors::url, relay::relay};
 use serde_json::json;
 use std::sync::Mutex;
 
+const DELETE: &str = "DELETE FROM t;";
 const UPSERTS: [&str; 2] = [
     "INSERT INTO t VALUES (1, 5) ON CONFLICT DO NOTHING",
     "INSERT INTO t VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET n = excluded.n WHERE t.n <> excluded.n",
 ];
 
-/// Its first answer has the row, which is deleted before that answer arrives. A lagging server has the same effect.
-fn proxy_with_an_outdated_answer(site: &Site) -> Proxy {
+/// Its first answer has the row, which `change` changes before that answer arrives. A lagging server has the same effect.
+fn proxy_with_an_outdated_answer(site: &Site, change: &str) -> Proxy {
     site.sql("BEGIN; DELETE FROM t; INSERT INTO t VALUES (1, 5); COMMIT;");
-    let deletion = Mutex::new(Some(site.troth(&[&Site::sql_args(&[])[..], &["-c", "DELETE FROM t;"]].concat())));
+    let change = Mutex::new(Some(site.troth(&[&Site::sql_args(&[])[..], &["-c", change]].concat())));
     let server = url(site, 0);
     let server = relay(move |exchange| {
         let response = exchange.pass_to(&server);
         if exchange.target.starts_with("/v1/query")
-            && let Some(mut command) = deletion.lock().unwrap().take()
+            && let Some(mut command) = change.lock().unwrap().take()
         {
             said(&mut command).ok();
         }
@@ -32,9 +33,21 @@ fn an_upsert_that_saw_a_deleted_row_is_not_lost() {
     let site = site_on("CREATE TABLE t (id INT PRIMARY KEY, n INT)");
     for upsert in UPSERTS {
         let rows = || site.sql_with(&["--strict"], "SELECT * FROM t").expect("verified")["rows"].clone();
-        assert_eq!(proxy_with_an_outdated_answer(&site).psql(upsert).ok(), "INSERT 0 1\n");
+        assert_eq!(proxy_with_an_outdated_answer(&site, DELETE).psql(upsert).ok(), "INSERT 0 1\n");
         assert_eq!(rows(), json!([[1, 5]]));
-        let ended = proxy_with_an_outdated_answer(&site).psql(&format!("BEGIN; {upsert}; COMMIT;"));
+        let ended = proxy_with_an_outdated_answer(&site, DELETE).psql(&format!("BEGIN; {upsert}; COMMIT;"));
         assert!(ended.err.contains("40001") || rows() == json!([[1, 5]]), "{}{}", ended.out, ended.err);
+    }
+}
+
+#[test]
+fn an_upsert_in_a_transaction_adds_to_a_row_that_has_changed_unless_its_reads_are_repeatable() {
+    let site = site_on("CREATE TABLE t (id INT PRIMARY KEY, n INT)");
+    let upsert = "INSERT INTO t VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET n = t.n + excluded.n";
+    for (begin, n) in [("BEGIN", 102), ("BEGIN ISOLATION LEVEL REPEATABLE READ", 100)] {
+        let proxy = proxy_with_an_outdated_answer(&site, "UPDATE t SET n = 100;");
+        let ended = proxy.psql(&format!("{begin}; {upsert}; COMMIT;"));
+        assert_eq!(ended.err.contains("40001"), n == 100, "{}{}", ended.out, ended.err);
+        assert_eq!(site.sql_with(&["--strict"], "SELECT n FROM t").expect("verified")["rows"], json!([[n]]));
     }
 }
