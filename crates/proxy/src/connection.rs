@@ -119,9 +119,8 @@ impl Connection<'_> {
         // The text is bounded by the length of a message, but a statement of two bytes takes far more than those.
         let _kept = Kept::new(128 * statements.len().saturating_sub(1))
             .inspect_err(|_| self.session.abandon(statements.iter().map(|(_, sql)| sql.as_str())))?;
-        if let [(_, only)] = &statements[..] {
-            self.session.check_not_cut_off(only)?;
-        }
+        let texts = Vec::from_iter(statements.iter().map(|(_, sql)| sql.as_str()));
+        self.session.check_not_cut_off(text, &texts).inspect_err(|_| self.session.abandon(&texts))?;
         drop(turn);
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());
@@ -131,7 +130,7 @@ impl Connection<'_> {
                 .iter()
                 .map(|(before, sql)| self.session.check_readable(sql).map_err(|problem| problem.after(before)));
             if let Some(problem) = read.find_map(Result::err) {
-                self.session.abandon(statements.iter().map(|(_, sql)| sql.as_str()));
+                self.session.abandon(&texts);
                 return Err(problem);
             }
         }
@@ -142,7 +141,7 @@ impl Connection<'_> {
             if result.as_ref().is_err_and(Problem::is_columns_changed) {
                 result = self.simple_statement(before, sql, is_last);
             }
-            result.inspect_err(|_| self.session.abandon(statements[n..].iter().map(|(_, sql)| sql.as_str())))?;
+            result.inspect_err(|_| self.session.abandon(&texts[n..]))?;
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 use std::{
     fs,
     net::{IpAddr, SocketAddr, TcpStream},
+    os::unix::fs::FileTypeExt,
     path::PathBuf,
     process::Command,
 };
@@ -31,6 +32,12 @@ pub struct Program {
 }
 
 impl Program {
+    /// Whether it reads from a terminal, and from no file.
+    pub fn is_interactive(&self) -> bool {
+        let stdin = fs::metadata(self.process.join("fd/0"));
+        stdin.is_ok_and(|stdin| stdin.file_type().is_char_device()) && self.inputs().next().is_none()
+    }
+
     /// The regular files that it now has open only to read them.
     pub fn inputs(&self) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<> {
         let links = fs::read_dir(self.process.join("fd")).into_iter().flatten().flatten();

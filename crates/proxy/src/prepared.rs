@@ -12,7 +12,7 @@ use super::{
 };
 use std::{cell::LazyCell, collections::HashMap, rc::Rc, sync::Arc};
 use troth_client::PagedQuery;
-use troth_model::{Catalogue, Datum, Type};
+use troth_model::{Catalogue, Datum, Timestamp, Type};
 use troth_sql::{Command, Constants, Description, ErrorKind, Kind, Planned, Sql, Zone};
 
 /// For all of one client's named statements. Each counts as a kibibyte at least.
@@ -180,7 +180,13 @@ impl Prepared {
     }
 
     /// What a statement on the ledger asks for, given these values. Also returns [`Planned::needs_newest_catalogue`].
-    pub fn command(&self, values: &[Datum], zone: Zone, catalogue: &Catalogue) -> Checked<(Command, bool)> {
+    pub fn command(
+        &self,
+        values: &[Datum],
+        zone: Zone,
+        now: Option<Timestamp>,
+        catalogue: &Catalogue,
+    ) -> Checked<(Command, bool)> {
         let _turn = Turn::to_read(self.text.len() + size_of_values(values))?;
         let (mut text, mut values, mut oids) = (self.text.clone(), values.to_vec(), self.parameters.clone());
         let mut kinds = Vec::new();
@@ -191,7 +197,7 @@ impl Prepared {
         for &oid in &oids[kinds.len()..] {
             kinds.push(kind(oid)?);
         }
-        let sql = Arc::new(Sql { text, parameters: values, kinds, zone });
+        let sql = Arc::new(Sql { text, parameters: values, kinds, zone, now });
         let Planned { command, needs_newest_catalogue } = sql.plan(catalogue);
         let command = command.map_err(|error| Problem::in_sql(&sql.text, error))?;
         let headings = match &command {

@@ -3,13 +3,19 @@
 use std::{
     collections::HashSet,
     hash::{DefaultHasher, Hash, Hasher},
+    mem,
 };
 use troth_sql::{Boundary, Splitter};
 
 /// After these commands psql has no statement pending, and nor has it after `\g` and its kin.
 const CLEARING: [&str; 4] = ["r", "reset", "watch", "crosstabview"];
-/// These commands neither send nor skip a statement, and change only what is shown.
-const PRINTING: [&str; 8] = ["a", "t", "x", "pset", "echo", "qecho", "warn", "timing"];
+/// These commands can begin a transaction that the file does not show, or pass over some of its statements.
+const DIVERTING: &str = "i ir include include_relative gexec e edit if elif else endif c connect q quit";
+/// A statement that begins with one of these changes no row if it is cut off.
+const HARMLESS_VERBS: &str =
+    "select with table values explain show set reset commit end rollback abort close deallocate";
+/// Stands for any statement that a `\copy` sends, since psql rewrites those.
+const BACKSLASH_COPY: &str = "\\copy";
 
 #[derive(Default)]
 pub struct PsqlFile {
@@ -19,8 +25,10 @@ pub struct PsqlFile {
     pub is_whole: bool,
     /// Whether it has a `\g`, `\gset` or the like, which send a statement without a `;`.
     pub sends_bare_statements: bool,
-    /// The statements before each ROLLBACK that has no BEGIN, by their hashes.
-    rolled_back: HashSet<u64>,
+    /// The statements that seem to have lost their BEGIN, by their hashes.
+    unbegun: HashSet<u64>,
+    /// The hash of the data of a COPY, if the file ends in that with no marker.
+    unended_data: Option<u64>,
 }
 
 #[derive(Default)]
@@ -28,9 +36,12 @@ struct Reader {
     file: PsqlFile,
     splitter: Splitter,
     is_in_transaction: bool,
-    is_in_data: bool,
+    /// The hash of the lines so far, while it is in the data of a COPY.
+    data: Option<DefaultHasher>,
     /// Whether psql may be beginning transactions by itself.
-    has_set_autocommit: bool,
+    is_autocommit_off: bool,
+    /// Whether a SAVEPOINT, or a comment that ends in a BEGIN, shows that the `lone` statements were a transaction.
+    has_lost_begin: bool,
     /// The latest run of statements that commit one by one.
     lone: Vec<u64>,
 }
@@ -39,27 +50,38 @@ impl PsqlFile {
     pub fn read(text: &str) -> Self {
         let mut reader = Reader::default();
         text.lines().for_each(|line| reader.take_line(line));
-        let ends_in_code = reader.splitter.is_in_code() && !reader.is_in_data;
+        let ends_in_code = reader.splitter.is_in_code() && reader.data.is_none();
         reader.splitter.finish();
         let rest = reader.splitter.next_statement();
         if rest.as_deref().is_some_and(troth_sql::is_rollback) {
             reader.take_sql("ROLLBACK;");
         }
         let is_cut_off = rest.as_deref().is_some_and(may_be_write);
-        let is_whole = ends_in_code && rest.is_none_or(|rest| first_word(&rest).eq_ignore_ascii_case("select"));
-        Self { is_cut_off, is_whole, ..reader.file }
+        let is_whole = ends_in_code && rest.is_none_or(|rest| is_among(first_word(&rest), HARMLESS_VERBS));
+        Self { is_cut_off, is_whole, unended_data: reader.data.map(|data| data.finish()), ..reader.file }
     }
 
     /// Whether the file seems to have lost a BEGIN before `sql`.
-    pub fn rolls_back(&self, sql: &str) -> bool {
-        self.rolled_back.contains(&hash(sql)) || self.rolled_back.contains(&hash(first_word(sql)))
+    pub fn lacks_begin_for(&self, sql: &str) -> bool {
+        let verb = if is_from_backslash_copy(sql) { BACKSLASH_COPY } else { first_word(sql) };
+        [sql, verb].iter().any(|text| self.unbegun.contains(&hash(text)))
+    }
+
+    /// Whether `data` is that of a COPY, and runs to the end of the file.
+    pub fn ends_in(&self, data: &[u8]) -> bool {
+        self.unended_data.is_some_and(|unended| {
+            let mut hasher = DefaultHasher::new();
+            String::from_utf8_lossy(data).lines().for_each(|line| line.hash(&mut hasher));
+            hasher.finish() == unended
+        })
     }
 }
 
 impl Reader {
     fn take_line(&mut self, mut line: &str) {
-        if self.is_in_data {
-            self.is_in_data = line != "\\.";
+        if let Some(data) = &mut self.data {
+            line.hash(data);
+            self.data.take_if(|_| line == "\\.");
             return;
         }
         while let Some((before, after)) = line.split_once('\\') {
@@ -69,9 +91,7 @@ impl Reader {
                 self.take_sql("\\");
             } else if !after.starts_with([';', ':']) {
                 let end = after.find('\\').unwrap_or(after.len());
-                self.is_in_data |= is_followed_by_data(&after[..end]);
-                self.has_set_autocommit |= after[..end].contains("AUTOCOMMIT");
-                self.take_command(after[..end].split_whitespace().next().unwrap_or(""));
+                self.take_command(&after[..end]);
                 line = after[end..].strip_prefix("\\\\").unwrap_or(&after[end..]);
             }
         }
@@ -79,13 +99,28 @@ impl Reader {
         self.take_sql("\n");
     }
 
-    fn take_command(&mut self, name: &str) {
-        let sends = name.starts_with('g') && name != "getenv";
-        self.file.sends_bare_statements |= sends;
-        if sends || CLEARING.contains(&name) {
-            self.splitter = Splitter::new();
+    fn take_command(&mut self, command: &str) {
+        let words = Vec::from_iter(command.split_whitespace());
+        match words[..] {
+            ["set", "AUTOCOMMIT", value] if is_among(value.trim_matches('\''), "on true yes 1") => {
+                self.is_in_transaction |= mem::take(&mut self.is_autocommit_off);
+            }
+            [name, ..] if name != "echo" && words.contains(&"AUTOCOMMIT") => {
+                self.is_autocommit_off = true;
+                self.lone.clear();
+            }
+            [name, ..] if is_among(name, "copy") => {
+                self.expect_data_of(command);
+                self.note(BACKSLASH_COPY);
+            }
+            [name, ..] if name.starts_with('g') && name != "getenv" => {
+                self.file.sends_bare_statements = true;
+                self.take_sql(";");
+            }
+            [name, ..] if CLEARING.contains(&name) => self.splitter = Splitter::new(),
+            _ => {}
         }
-        if !PRINTING.contains(&name) {
+        if words.first().is_some_and(|name| DIVERTING.split(' ').any(|listed| listed == *name)) {
             self.lone.clear();
         }
     }
@@ -93,38 +128,75 @@ impl Reader {
     fn take_sql(&mut self, text: &str) {
         self.splitter.push(text);
         while let Some(sql) = self.splitter.next_statement() {
-            self.is_in_data |= is_followed_by_data(&sql);
+            self.expect_data_of(&sql);
+            self.has_lost_begin |= troth_sql::comment_swallows_begin(&sql);
             // psql drops the comments before a statement, and with them any BEGIN that has fallen into one.
             match troth_sql::boundary(without_heading(&sql)) {
-                None if self.is_in_transaction || self.has_set_autocommit => {}
                 // A variable may stand for a BEGIN.
                 None if first_word(&sql).starts_with(':') => self.lone.clear(),
                 // What psql sends for a statement with a variable is known only by its verb.
-                None if words(&sql).any(|word| word.starts_with(':') || word.contains("=:") || word.contains("(:")) => {
-                    self.lone.push(hash(first_word(&sql)))
-                }
-                None => self.lone.push(hash(&sql)),
+                None if may_have_variable(&sql) => self.note(first_word(&sql)),
+                None => self.note(&sql),
                 Some(boundary) => {
-                    let lone = std::mem::take(&mut self.lone);
-                    if troth_sql::is_rollback(&sql) {
-                        self.file.rolled_back.extend(lone);
+                    let (lone, has_lost_begin) = (mem::take(&mut self.lone), mem::take(&mut self.has_lost_begin));
+                    // Many sound scripts have a COMMIT without a BEGIN.
+                    let needs_begin = match boundary {
+                        Boundary::Begin => false,
+                        Boundary::Savepoint => true,
+                        Boundary::End => has_lost_begin || troth_sql::is_rollback(&sql),
+                    };
+                    if needs_begin {
+                        self.file.unbegun.extend(lone);
                     }
-                    self.is_in_transaction = boundary != Boundary::End;
+                    match boundary {
+                        Boundary::Savepoint => self.has_lost_begin = !self.is_in_transaction,
+                        _ => self.is_in_transaction = boundary == Boundary::Begin,
+                    }
                 }
             }
         }
     }
+
+    fn note(&mut self, sql: &str) {
+        if !self.is_in_transaction && !self.is_autocommit_off {
+            self.lone.push(hash(sql));
+        }
+    }
+
+    fn expect_data_of(&mut self, sql: &str) {
+        if is_followed_by_data(sql) {
+            self.data = Some(DefaultHasher::new());
+        }
+    }
 }
 
-fn is_followed_by_data(sql: &str) -> bool {
+pub fn is_followed_by_data(sql: &str) -> bool {
     first_word(sql).eq_ignore_ascii_case("copy")
         && words(sql).any(|word| word.trim_end_matches(';').eq_ignore_ascii_case("stdin"))
 }
 
 /// A statement with psql's variables in it does not parse.
 fn may_be_write(sql: &str) -> bool {
-    let verbs = ["insert", "update", "delete"];
-    troth_sql::is_write(sql) || verbs.iter().any(|verb| first_word(sql).eq_ignore_ascii_case(verb))
+    troth_sql::is_write(sql) || is_among(first_word(sql), "insert update delete")
+}
+
+/// It is also true of some quoted texts.
+fn may_have_variable(sql: &str) -> bool {
+    let is_name = |after: &str| after.starts_with(|first: char| first.is_alphabetic() || "_'\"{".contains(first));
+    words(sql).any(|word| word.starts_with(':') || word.replace("::", " ").split(':').skip(1).any(is_name))
+}
+
+/// psql spaces the statement for a `\copy` in this way, and appends the rest of the line with any `;`.
+pub fn is_from_backslash_copy(sql: &str) -> bool {
+    sql.starts_with("COPY  ") && sql.contains(" FROM STDIN ")
+}
+
+pub fn is_execute(sql: &str) -> bool {
+    is_among(first_word(sql), "execute")
+}
+
+fn is_among(word: &str, list: &str) -> bool {
+    list.split(' ').any(|listed| word.eq_ignore_ascii_case(listed))
 }
 
 fn without_heading(mut sql: &str) -> &str {
@@ -146,7 +218,8 @@ fn first_word(sql: &str) -> &str {
 
 fn hash(sql: &str) -> u64 {
     let mut hasher = DefaultHasher::new();
-    words(sql).for_each(|word| word.hash(&mut hasher));
+    let words = words(without_heading(sql)).map(|word| word.trim_end_matches(';'));
+    words.filter(|word| !word.is_empty()).for_each(|word| word.hash(&mut hasher));
     hasher.finish()
 }
 
@@ -184,7 +257,7 @@ mod tests {
 
     #[test]
     fn a_lost_begin_is_noticed_beside_variables_and_not_assumed_without_autocommit() {
-        let rolls_back = |text| PsqlFile::read(text).rolls_back("DELETE FROM t WHERE a = 1;");
+        let rolls_back = |text| PsqlFile::read(text).lacks_begin_for("DELETE FROM t WHERE a = 1;");
         assert!(rolls_back("DELETE FROM t WHERE a = :a;\n\\x\nROLLBACK"));
         assert!(!rolls_back("\\set AUTOCOMMIT off\nDELETE FROM t WHERE a = 1;\nROLLBACK;"));
     }
@@ -192,14 +265,23 @@ mod tests {
     #[test]
     fn only_a_rollback_that_nothing_can_have_begun_holds_a_write_back() {
         let rolls_back =
-            |text: &str| PsqlFile::read(&text.replace('#', "DELETE FROM t;")).rolls_back("DELETE\nFROM t;");
+            |text: &str| PsqlFile::read(&text.replace('#', "DELETE FROM t;")).lacks_begin_for("DELETE\nFROM t;");
         for damaged in ["# ROLLBACK;", "-- try BEGIN;\n# SELECT 1;\n\\echo undo\nrollback;", "BEGIN; COMMIT; # ABORT;"]
         {
             assert!(rolls_back(damaged), "{damaged}");
         }
-        for sound in
-            ["BEGIN; # ROLLBACK; #", "# BEGIN; # ROLLBACK;", "# COMMIT;", "#\n\\i a\nROLLBACK;", "# :a; ROLLBACK;"]
-        {
+        for sound in [
+            "BEGIN; # ROLLBACK; #",
+            "# BEGIN; # ROLLBACK;",
+            "# COMMIT;",
+            "#\n\\i a\nROLLBACK;",
+            "# :a; ROLLBACK;",
+            "# BEGIN \\g\n# ROLLBACK;",
+            "# BEGIN; SAVEPOINT a; # ROLLBACK TO SAVEPOINT a; # COMMIT;",
+            "#\n\\if :a\nROLLBACK;\n\\endif",
+            "#\n\\set AUTOCOMMIT off\n# SAVEPOINT a;\n\\set AUTOCOMMIT on\n# ROLLBACK;",
+            "-- BEGIN;\n# COMMIT;",
+        ] {
             assert!(!rolls_back(sound), "{sound}");
         }
     }

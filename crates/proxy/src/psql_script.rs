@@ -7,9 +7,9 @@
 use crate::{
     peer::{Peer, Program},
     problem::{Checked, Problem},
-    psql_file::PsqlFile,
+    psql_file::{PsqlFile, is_execute, is_followed_by_data, is_from_backslash_copy},
 };
-use std::{cell::OnceCell, collections::HashMap, fs, os::unix::fs::MetadataExt, path::Path, sync::Arc};
+use std::{cell::OnceCell, fs, os::unix::fs::MetadataExt, path::Path, sync::Arc};
 use troth_sql::Splitter;
 
 /// Later versions of psql do not pass on the `\.` that ends the data of a COPY.
@@ -23,64 +23,89 @@ type FileVersion = (u64, u64, u64, i64, i64);
 pub struct PsqlScript {
     peer: Peer,
     program: OnceCell<Option<Program>>,
+    state: State,
+}
+
+#[derive(Default)]
+struct State {
     /// The files that psql had open at its latest write.
-    files: HashMap<FileVersion, Arc<PsqlFile>>,
+    files: Vec<OpenFile>,
+    /// Whether the client has ever called itself psql.
+    is_named_psql: bool,
     has_sent_semicolon: bool,
+    /// That of the latest message.
+    source: Source,
     /// Whether the latest statement is the script's own and had its `;`. psql makes those of `\copy` and `-1` itself.
     is_terminated: bool,
-    /// Whether the latest statement is a COPY whose data must end in `\.`.
-    needs_marker: bool,
     /// Whether a bare BEGIN, as that of `psql -1`, still awaits its bare COMMIT.
     is_wrapped: bool,
-    /// Whether the script has begun the open transaction itself although it is wrapped.
-    has_begun_again: bool,
+    /// Whether the open transaction has had a BEGIN of the script's own.
+    has_begun: bool,
+}
+
+struct OpenFile {
+    version: FileVersion,
+    is_stdin: bool,
+    content: Arc<PsqlFile>,
+}
+
+/// Where psql has read a message.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Source {
+    #[default]
+    Unknown,
+    /// The value of a `-c`.
+    Argument,
+    /// A file, or its standard input.
+    Script,
 }
 
 impl PsqlScript {
     pub fn new(peer: Peer) -> Self {
-        let (program, files, has_sent_semicolon, is_terminated, needs_marker, is_wrapped, has_begun_again) =
-            Default::default();
-        Self { peer, program, files, has_sent_semicolon, is_terminated, needs_marker, is_wrapped, has_begun_again }
+        Self { peer, program: OnceCell::new(), state: State::default() }
     }
 
-    /// Takes the only statement of a simple query from psql.
-    pub fn check_statement(&mut self, sql: &str, may_sign: bool, is_in_transaction: bool) -> Checked<()> {
+    /// Call it for each simple query, before [`Self::check_statements`]. `name` is the session's `application_name`.
+    pub fn note_message(&mut self, text: &str, name: &str, may_sign: bool) {
+        self.state.is_named_psql |= name == "psql";
+        self.state.is_terminated = false;
+        self.state.source = match may_sign.then(|| self.psql()).flatten() {
+            None => Source::Unknown,
+            Some(psql) if psql.arguments.iter().any(|argument| argument.ends_with(text)) => Source::Argument,
+            Some(_) => Source::Script,
+        };
+    }
+
+    pub fn check_statements(&mut self, statements: &[&str], may_sign: bool, is_in_transaction: bool) -> Checked<()> {
+        let (source, is_alone) = (self.state.source, statements.len() == 1);
+        // A script can join statements by `\;`, but several are far more often those of a `-c`.
+        let may_be_script = source == Source::Script || self.state.is_named_psql && is_alone;
+        let Some(&last) = statements.last().filter(|_| may_be_script) else { return Ok(()) };
         let mut splitter = Splitter::new();
-        splitter.push(sql);
-        self.is_terminated = splitter.next_statement().is_some();
-        self.has_sent_semicolon |= self.is_terminated;
-        self.is_terminated &= !is_from_backslash_copy(sql);
-        let is_copy = sql.trim_start().get(..4).is_some_and(|word| word.eq_ignore_ascii_case("copy"));
-        self.needs_marker = self.is_terminated
-            && is_copy
-            && self
-                .reader_of(sql)
-                .and_then(|psql| version_at(&psql.path))
-                .is_some_and(|version| version <= LAST_VERSION_TO_SEND_MARKER);
-        let needs_files = may_sign && !(self.is_terminated && is_in_transaction) && troth_sql::is_write(sql);
-        let has_files = needs_files && self.read_files(sql);
-        let files = || self.files.values().filter(|_| has_files);
-        if !is_in_transaction && files().any(|file| file.rolls_back(sql)) {
-            return Err(Problem::new("25P01", "a ROLLBACK follows this write in the script, so its BEGIN may be lost")
-                .hint("add the `BEGIN;`, or remove the `ROLLBACK;`"));
+        splitter.push(last);
+        let has_semicolon = splitter.next_statement().is_some();
+        self.state.has_sent_semicolon |= has_semicolon;
+        self.state.is_terminated = has_semicolon && !is_from_backslash_copy(last);
+        if source == Source::Script && !is_in_transaction {
+            self.check_begun(statements)?;
         }
-        let is_cut_off = files().any(|file| file.is_cut_off);
-        let is_whole = files().any(|file| file.sends_bare_statements) && files().all(|file| file.is_whole);
-        if self.is_terminated {
+        if self.state.is_terminated {
             return Ok(());
         }
-        match sql {
-            "BEGIN" => self.is_wrapped = true,
-            "COMMIT" | "ROLLBACK" => self.is_wrapped = false,
+        let has_begun_again = self.state.is_wrapped && self.state.has_begun;
+        match last {
+            "BEGIN" => self.state.is_wrapped = true,
+            "COMMIT" | "ROLLBACK" => self.state.is_wrapped = false,
             _ => {}
         }
-        if self.has_begun_again && sql == "COMMIT" {
+        if has_begun_again && last == "COMMIT" {
             return Err(Problem::new("2D000", "the script ends inside its own transaction, so it may be cut off")
                 .hint("if it is whole, end it with `COMMIT;`"));
         }
+        let follows_semicolon = self.state.has_sent_semicolon && is_alone && source != Source::Argument;
         // A write that may have lost its whole WHERE needs its `;` even after `-c`.
-        let is_suspect = || may_sign && troth_sql::changes_every_row(sql);
-        if is_cut_off || !is_whole && troth_sql::is_write(sql) && (self.has_sent_semicolon || is_suspect()) {
+        let is_suspect = || follows_semicolon || may_sign && troth_sql::changes_every_row(last);
+        if troth_sql::is_write(last) && self.is_cut_off().unwrap_or_else(is_suspect) {
             return Err(Problem::new("42601", "the script ends in a write without `;`, so it may be cut off").hint(
                 r"if it is whole, add `;`. In a pipe, write `\; \gset` for `\gset`, and end each text for `\gexec` in `;`",
             ));
@@ -89,52 +114,88 @@ impl PsqlScript {
     }
 
     /// Takes the data of a COPY in the text or CSV format.
-    pub fn check_data(&self, data: &[u8]) -> Checked<()> {
+    pub fn check_data(&mut self, data: &[u8]) -> Checked<()> {
         let cut_off = |how| Problem::new("22P04", format!("the data of this COPY {how}, so the script may be cut off"));
         let is_line_end = |byte: &u8| matches!(byte, b'\n' | b'\r');
-        if self.is_terminated && !data.last().is_none_or(is_line_end) {
+        if self.state.is_terminated && !data.last().is_none_or(is_line_end) {
             Err(cut_off("ends within a line").hint("if it is whole, add a line end"))
-        } else if self.needs_marker && data.trim_ascii_end().rsplit(is_line_end).next() != Some(b"\\.") {
+        } else if data.trim_ascii_end().rsplit(is_line_end).next() == Some(b"\\.") {
+            Ok(())
+        } else if self.would_send_marker() || self.open_files().iter().any(|file| file.content.ends_in(data)) {
             Err(cut_off("lacks its end marker").hint("if it is whole, add a line with `\\.`"))
         } else {
             Ok(())
         }
     }
 
-    /// Call it for each BEGIN.
-    pub fn note_begin(&mut self) {
-        self.has_begun_again |= self.is_wrapped && self.is_terminated;
+    /// Call it for each BEGIN. The COMMIT that follows a second one would also commit the writes after the first.
+    pub fn check_begin(&mut self, has_written: bool) -> Checked<()> {
+        let is_repeated = self.state.has_begun && self.state.is_terminated && self.state.source == Source::Script;
+        self.state.has_begun |= self.state.is_terminated;
+        if is_repeated && has_written && !self.psql().is_some_and(Program::is_interactive) {
+            return Err(Problem::new("25001", "the script has not ended its last transaction, so it may be cut off")
+                .hint("if it is whole, remove this `BEGIN;`, or add a `COMMIT;` before it"));
+        }
+        Ok(())
     }
 
     pub fn note_end_of_transaction(&mut self) {
-        self.has_begun_again = false;
+        self.state.has_begun = false;
     }
 
-    /// Brings `files` up to date. It returns false if `sql` is not known to come from a script.
-    fn read_files(&mut self, sql: &str) -> bool {
-        let Some(inputs) = self.reader_of(sql).map(Program::inputs) else { return false };
-        let known = std::mem::take(&mut self.files);
-        for (path, about) in inputs {
+    /// Takes statements that arrive outside any transaction.
+    fn check_begun(&mut self, statements: &[&str]) -> Checked<()> {
+        if statements.len() > 1 && statements.iter().any(|sql| troth_sql::boundary(sql).is_some()) {
+            return Ok(());
+        }
+        let mut writes =
+            statements.iter().filter(|sql| troth_sql::is_write(sql) || is_followed_by_data(sql) || is_execute(sql));
+        if writes.any(|sql| self.open_files().iter().any(|file| file.content.lacks_begin_for(sql))) {
+            let problem = "a ROLLBACK, SAVEPOINT or COMMIT follows this write in the script, so its BEGIN may be lost";
+            return Err(Problem::new("25P01", problem).hint("add the `BEGIN;`, or remove that statement"));
+        }
+        Ok(())
+    }
+
+    /// Whether a write without `;` is the end of a file that is cut off. It is `None` if the files do not tell.
+    fn is_cut_off(&mut self) -> Option<bool> {
+        let open = self.open_files();
+        // While psql runs another file, its standard input may hold anything.
+        let runs_other = open.iter().any(|file| !file.is_stdin && file.content.sends_bare_statements);
+        let files = || open.iter().filter(|file| !(file.is_stdin && runs_other)).map(|file| &file.content);
+        let is_cut_off = files().any(|file| file.is_cut_off);
+        let is_whole = files().any(|file| file.sends_bare_statements) && files().all(|file| file.is_whole);
+        (is_cut_off || is_whole).then_some(is_cut_off)
+    }
+
+    fn would_send_marker(&self) -> bool {
+        let version = || version_at(&self.psql()?.path);
+        self.state.is_terminated
+            && self.state.source == Source::Script
+            && version().is_some_and(|version| version <= LAST_VERSION_TO_SEND_MARKER)
+    }
+
+    /// There are none unless the latest message is known to come from a script.
+    fn open_files(&mut self) -> &[OpenFile] {
+        if self.state.source != Source::Script {
+            return &[];
+        }
+        let open = self.psql().into_iter().flat_map(Program::inputs).map(|(path, about)| {
             let version = (about.dev(), about.ino(), about.len(), about.ctime(), about.ctime_nsec());
+            let known = self.state.files.iter().find(|file| file.version == version).map(|file| file.content.clone());
             let read = || {
                 let bytes = (about.len() <= FILE_BYTES_MAX).then(|| fs::read(&path))?.ok()?;
                 Some(PsqlFile::read(&String::from_utf8_lossy(&bytes)).into())
             };
-            self.files.insert(version, known.get(&version).cloned().or_else(read).unwrap_or_default());
-        }
-        true
+            OpenFile { version, is_stdin: path.ends_with("0"), content: known.or_else(read).unwrap_or_default() }
+        });
+        self.state.files = open.collect();
+        &self.state.files
     }
 
-    /// The psql at the other end, if it is known to have read `sql` from a file or from its standard input.
-    fn reader_of(&self, sql: &str) -> Option<&Program> {
-        let psql = self.program.get_or_init(|| self.peer.program("psql")).as_ref();
-        psql.filter(|psql| !psql.arguments.iter().any(|argument| argument.contains(sql.trim())))
+    fn psql(&self) -> Option<&Program> {
+        self.program.get_or_init(|| self.peer.program("psql")).as_ref()
     }
-}
-
-/// psql spaces the statement for a `\copy` in this way, and appends the rest of the line with any `;`.
-fn is_from_backslash_copy(sql: &str) -> bool {
-    sql.starts_with("COPY  ") && sql.contains(" FROM STDIN ")
 }
 
 /// Packages install psql in a folder that names its version, such as `postgresql/15`, `postgresql15` or `pgsql-15`.

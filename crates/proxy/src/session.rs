@@ -144,14 +144,11 @@ impl<'a> Session<'a> {
         self.transaction.is_block |= matches!(last, Some(Boundary::Begin | Boundary::Savepoint));
     }
 
-    /// Takes the only statement of a simple query, and refuses it if it looks like a write at which a file was cut off.
-    pub fn check_not_cut_off(&mut self, sql: &str) -> Checked<()> {
-        let is_psql = self.settings.get("application_name").is_ok_and(|name| name == "psql");
-        if is_psql {
-            self.script.check_statement(sql, self.ledger.key().is_ok(), self.transaction.is_block)
-        } else {
-            Ok(())
-        }
+    /// Takes a simple query and its statements, and refuses it if it looks like a write of a damaged script.
+    pub fn check_not_cut_off(&mut self, text: &str, statements: &[&str]) -> Checked<()> {
+        let may_sign = self.ledger.key().is_ok();
+        self.script.note_message(text, self.settings.get("application_name").unwrap_or_default(), may_sign);
+        self.script.check_statements(statements, may_sign, self.transaction.is_block)
     }
 
     /// Starts the statement's timeout, and forgets earlier cancellations.
@@ -316,7 +313,8 @@ impl<'a> Session<'a> {
     }
 
     fn on_ledger(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
-        let bind = || statement.command(values, statement.zone_in(self.settings.zone()), &self.ledger.catalogue());
+        let (zone, now) = (statement.zone_in(self.settings.zone()), self.transaction.now);
+        let bind = || statement.command(values, zone, now, &self.ledger.catalogue());
         let command = bind();
         let needs_newest = command.as_ref().map_or_else(|problem| problem.may_be_outdated, |&(_, needs)| needs);
         let (command, _) = if needs_newest && self.ledger.refresh_catalogue()?? { bind() } else { command }?;

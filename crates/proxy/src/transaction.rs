@@ -32,6 +32,8 @@ pub struct Transaction {
     pub has_run: bool,
     /// It is settled by the first query, or a later one could go back in time.
     pub is_repeatable: Option<bool>,
+    /// What `now()` gives while its queries show different heights. It is the date of the first.
+    pub now: Option<Timestamp>,
     intent: TransactionBody,
     /// The date of the state that it read first.
     date: Option<Timestamp>,
@@ -120,6 +122,7 @@ impl Transaction {
         let (seen_count, mut rows_written) = (seen.len(), 0);
         // A write that shows no rows need not wait for a time reading: if a later height would differ, the commit aborts.
         let is_pinned = is_repeatable || matches!(&command, Command::PlannedWrite(plan) if plan.headings.is_empty());
+        let fixes_now = !is_repeatable && matches!(&command, Command::Select(plan) if plan.as_of == Moment::Now);
         // The draft sees only a part of the transaction. See also `write` for what a guard cannot do.
         if is_repeatable || self.has_savepoint() || self.has_read() || self.writes() > WritePlan::GUARDED_ROWS_MAX {
             draft.report_reads();
@@ -132,6 +135,7 @@ impl Transaction {
             if !self.has_read() {
                 self.date = reading.date();
             }
+            self.now = self.now.or(reading.date().filter(|_| fixes_now));
             rows_written = reading.rows_written().unwrap_or(0);
             draft.finish(reading)
         })?;

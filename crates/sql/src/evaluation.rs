@@ -113,7 +113,7 @@ impl Evaluation {
     /// `now` is the date of the block whose state is read. It matters only if [`Compound::uses_now`].
     pub fn new(compound: Arc<Compound>, now: Timestamp) -> Evaluation {
         let (log, shared, received, newest) = Default::default();
-        let now = time::from_micros(now.int().saturating_mul(1000)).into();
+        let now = time::from_micros(compound.now.unwrap_or(now).int().saturating_mul(1000)).into();
         Evaluation {
             compound,
             now,

@@ -61,6 +61,7 @@ pub fn evaluate(
         catalogue: catalogue.clone(),
         dialect: crate::Dialect::default(),
         uses_now: false,
+        now: None,
     });
     // This type shows integers and bytes as they are.
     let headings = vec![Heading { name: String::new(), kind: Kind::WholeNumeric }; width];

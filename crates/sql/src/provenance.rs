@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use troth_model::{Catalogue, Datum, Hash};
+use troth_model::{Catalogue, Datum, Hash, Moment, Timestamp};
 
 use crate::{Command, Dialect, Kind, SqlError, WritePlan, Zone, is_proposal, parse_and_bind};
 
@@ -17,6 +17,8 @@ pub struct Sql {
     /// The parameters' types, if a client declared them or [`crate::describe`] found them. Their values may then be text.
     pub kinds: Vec<Kind>,
     pub zone: Zone,
+    /// What `now()` gives in a query of the present, if not the date of the block that it reads.
+    pub now: Option<Timestamp>,
 }
 
 /// What a statement comes to under one catalogue.
@@ -40,12 +42,12 @@ pub struct Provenance {
 impl Sql {
     /// Each parameter is typed as in [`crate::parse`].
     pub fn new(text: &str, parameters: &[Datum]) -> Arc<Self> {
-        Self { text: text.into(), parameters: parameters.into(), kinds: Vec::new(), zone: Zone::Utc }.into()
+        Self { text: text.into(), parameters: parameters.into(), kinds: Vec::new(), zone: Zone::Utc, now: None }.into()
     }
 
     /// Like [`crate::parse`], but the plan has a [`Provenance`]. Whoever edits such a plan must remove that.
     pub fn plan(self: &Arc<Self>, catalogue: &Catalogue) -> Planned {
-        let Self { text, parameters, kinds, zone } = &**self;
+        let Self { text, parameters, kinds, zone, now } = &**self;
         let (mut command, reads_labels_as_text) =
             match parse_and_bind(Dialect::default(), text, parameters, kinds, *zone, catalogue) {
                 Ok(bound) => bound,
@@ -55,6 +57,9 @@ impl Sql {
         let needs_newest_catalogue = match &mut command {
             Command::Select(plan) | Command::Explain(plan) => {
                 plan.provenance = provenance;
+                if let (Some(compound), Moment::Now) = (plan.compound.as_mut().and_then(Arc::get_mut), plan.as_of) {
+                    compound.now = *now;
+                }
                 false
             }
             Command::PlannedWrite(plan) => {

@@ -17,6 +17,8 @@ pub struct Compound {
     pub catalogue: Catalogue,
     pub(crate) dialect: crate::Dialect,
     pub uses_now: bool,
+    /// See [`crate::Sql::now`].
+    pub(crate) now: Option<troth_model::Timestamp>,
 }
 
 /// A query of a WITH. It sees no outer query.

@@ -61,10 +61,10 @@ impl Session<'_> {
         copy::decode(data, options, columns, |row| {
             let values = row.into_iter().zip(&insert.parameters).map(|(text, &oid)| types::parameter(oid, text));
             let values = values.collect::<Checked<Vec<_>>>()?;
-            let (command, _) = match insert.command(&values, zone, &catalogue) {
+            let (command, _) = match insert.command(&values, zone, None, &catalogue) {
                 Err(problem) if problem.may_be_outdated && self.ledger.refresh_catalogue()?? => {
                     catalogue = self.ledger.catalogue();
-                    insert.command(&values, zone, &catalogue)
+                    insert.command(&values, zone, None, &catalogue)
                 }
                 command => command,
             }?;

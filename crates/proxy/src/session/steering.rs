@@ -12,7 +12,7 @@ impl Session<'_> {
     pub(super) fn control(&mut self, control: &Control, statement: &Prepared) -> Checked<Progress> {
         let tag = match control {
             Control::Begin(modes) => {
-                self.script.note_begin();
+                self.script.check_begin(self.transaction.has_written())?;
                 // First, so that a mode that is refused leaves a failed transaction, and not autocommit.
                 self.transaction.is_block = true;
                 self.assign(modes, true)?;

@@ -91,8 +91,8 @@ impl<'a> Binder<'a> {
             return Ok(Plan { as_of, headings, ..plan });
         }
         let compound =
-            Some(Arc::new(Compound { root, common, catalogue: catalogue.clone(), dialect: self.dialect, uses_now }));
-        Ok(Plan { as_of, sources, headings, compound, ..Plan::EMPTY })
+            Compound { root, common, catalogue: catalogue.clone(), dialect: self.dialect, uses_now, now: None };
+        Ok(Plan { as_of, sources, headings, compound: Some(compound.into()), ..Plan::EMPTY })
     }
 
     fn nesting(&mut self) -> &mut Nesting<'a> {

@@ -93,7 +93,8 @@ impl Engine for TestChain {
                 &[constants.row(&values, troth_sql::Zone::Utc, self.catalogue()).map_err(refusal)?],
             ));
         }
-        let sql = troth_sql::Sql { text: text.into(), parameters: values, kinds, zone: troth_sql::Zone::Utc };
+        let sql =
+            troth_sql::Sql { text: text.into(), parameters: values, kinds, zone: troth_sql::Zone::Utc, now: None };
         match std::sync::Arc::new(sql).plan(self.catalogue()).command.map_err(refusal)? {
             Command::Select(plan) => select(self, plan),
             Command::Write(statements) => commit(self, statements.into(), text).map(|_| Answer::default()),

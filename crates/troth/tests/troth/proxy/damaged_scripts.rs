@@ -216,6 +216,90 @@ fn a_damaged_file_changes_no_row_however_psql_is_given_it() {
     assert_eq!(psql(&["-c", scripts[0]]).ok(), "DELETE 1\n");
 }
 
+/// Runs a shell's `command`, in which `P` stands for psql and `s.sql` holds `script`.
+#[cfg(target_os = "linux")]
+fn psql_by_shell(site: &Site, proxy: &Proxy, command: &str, script: &str) -> Said {
+    site.write("s.sql", script);
+    site.write("rows.csv", "900,1\n");
+    let command = format!("P() {{ psql -XAt '{}' \"$@\"; }}; {command}", proxy.url());
+    said(Command::new("sh").args(["-c", &command]).current_dir(site.path("")))
+}
+
+#[cfg(target_os = "linux")]
+fn assert_refused(command: &str, scripts: &[&str]) {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    for script in scripts {
+        assert!(psql_by_shell(&site, &proxy, command, script).err.contains("the script"), "{script}");
+    }
+    assert_nothing_was_sent(&site);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_cut_is_noticed_under_any_name_and_after_joined_statements() {
+    let scripts = ["DELETE FROM funds WHERE id = 7", "UPDATE funds SET budget = 0 \\;\nDELETE FROM funds WHERE id = 7"];
+    assert_refused("export PGAPPNAME=nightly; P -f s.sql", &scripts);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_lost_begin_is_noticed_whatever_the_write_and_whatever_follows_it() {
+    let scripts = [
+        "COPY funds (id, charity) FROM stdin;\n900\t1\n\\.\nROLLBACK;",
+        "\\copy funds (id, charity) from rows.csv csv\nROLLBACK;",
+        "PREPARE p AS DELETE FROM funds;\nEXECUTE p;\nROLLBACK;",
+        "\\set a 1\nDELETE FROM funds WHERE id>:a;\nROLLBACK;",
+        "\\set AUTOCOMMIT on\nDELETE FROM funds;\n\\set a 1\nSELECT 1 AS b \\gset\nROLLBACK;",
+        "DELETE FROM funds WHERE id = 7 RETURNING id \\gset\nROLLBACK;",
+        "DELETE FROM funds \\; SELECT 1;\nROLLBACK;",
+        "DELETE FROM funds WHERE id = 7;\nSAVEPOINT a;\nDELETE FROM funds;\nCOMMIT;",
+        "-- move the moBEGIN;\nDELETE FROM funds;\nCOMMIT;",
+    ];
+    assert_refused("P -f s.sql", &scripts);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_cut_file_stores_nothing_although_a_sound_one_follows() {
+    let scripts = [
+        "BEGIN;\nDELETE FROM funds;\n",
+        "\\copy funds (id, charity, budget) from stdin csv\r\n900,1,1250\r\n901,1,12",
+        "\\copy funds (id, charity, budget) from stdin csv\n900,1,1250\n",
+    ];
+    assert_refused("echo 'BEGIN; COMMIT;' > sound.sql; P -f s.sql -f sound.sql", &scripts);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn sound_scripts_run_beside_other_files_and_commands() {
+    let site = Site::openhand(1);
+    let proxy = Proxy::start(&site, &KEY);
+    let (insert, copy) = ("INSERT INTO funds (id, charity) VALUES (900, 1)", "copy funds (id, charity) from");
+    let gset = format!("SELECT 1;\n{insert} RETURNING id \\gset\n");
+    for (command, script) in [
+        ("P -f s.sql < rows.csv", gset.clone()),
+        ("P -f s.sql", format!("BEGIN;\n{gset}COMMIT")),
+        ("P -f s.sql", format!("{gset}WITH a AS (SELECT 1) SELECT * FROM a")),
+        ("P -f s.sql", format!("\\{copy} stdin csv\n900,1\n\\.\n")),
+        ("P -f s.sql < rows.csv", format!("\\{copy} pstdin csv")),
+        (&format!("P -c '\\{copy} stdin csv' < rows.csv"), String::new()),
+        (&format!("P -f s.sql -c '{insert}'"), "SELECT 1;".into()),
+        (&format!("P -f s.sql -c 'SELECT 1; {copy} stdin csv;' < rows.csv"), format!("{copy} stdin;\n\\.\n")),
+        ("P -f s.sql", format!("BEGIN;\nBEGIN;\n{insert};\nCOMMIT;\nCOMMIT;")),
+        ("P -1 -f s.sql", format!("{insert};\nBEGIN;\nCOMMIT;")),
+        ("cat s.sql | P", format!("SELECT 1;\nSELECT 'SELECT 1; {insert}' \\gexec")),
+    ] {
+        let said = psql_by_shell(&site, &proxy, command, &script);
+        assert_eq!(
+            proxy.psql("DELETE FROM funds WHERE id = 900").ok(),
+            "DELETE 1\n",
+            "{command} {script} {}",
+            said.err
+        );
+    }
+}
+
 #[test]
 #[should_panic(expected = "G10:")]
 fn a_cut_off_first_write_in_a_pipe_changes_no_row() {

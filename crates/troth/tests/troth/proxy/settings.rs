@@ -31,3 +31,16 @@ fn a_table_outside_the_search_path_is_found_only_with_its_schema() {
         assert!(!proxy.psql(&format!("SET {setting}")).is_ok, "{setting}");
     }
 }
+
+#[test]
+fn now_stands_still_within_a_transaction_whose_queries_show_the_present() {
+    let site = Site::openhand(1);
+    let mut psql = std::process::Command::new("psql");
+    let (proxy, query) = (Proxy::start(&site, &[]), "SELECT now(), max(height) FROM troth_headers");
+    for command in ["BEGIN", query, "\\! sleep 3", query, "COMMIT", query] {
+        psql.args(["-c", command]);
+    }
+    let shown = super::said(psql.args(["-XAtq", &proxy.url()])).out;
+    let (times, heights): (Vec<_>, Vec<_>) = shown.lines().filter_map(|line| line.split_once('|')).unzip();
+    assert!(times[0] == times[1] && (times[0] == times[2]) == (heights[0] == heights[2]), "{shown}");
+}
