@@ -50,10 +50,15 @@ impl WritePlan {
         };
         let arbiters = self.on_conflict.iter().flat_map(|conflict| &conflict.arbiters);
         // Each way to recognise rows is a list of columns, with the places of the proposed rows that it applies to.
-        let mut ways = BTreeMap::<_, Vec<_>>::new();
-        proposed.iter().enumerate().for_each(|(place, row)| ways.entry(given(row)).or_default().push(place));
-        let mut ways = Vec::from_iter(ways);
-        sorting::sort_by(&mut ways, |(a, _), (b, _)| b.len().cmp(&a.len()));
+        // They are few, and a map would add to what a browser downloads.
+        let mut ways = Vec::<(Vec<usize>, Vec<usize>)>::new();
+        for (place, columns) in proposed.iter().map(given).enumerate() {
+            match ways.iter_mut().find(|(known, _)| *known == columns) {
+                Some((_, places)) => places.push(place),
+                None => ways.push((columns, vec![place])),
+            }
+        }
+        sorting::sort_by(&mut ways, |(a, _), (b, _)| (b.len(), a).cmp(&(a.len(), b)));
         ways.extend(arbiters.map(|key| (key.iter().map(|id| id.index()).collect(), (0..proposed.len()).collect())));
 
         let identity = self.table.columns.iter().position(|column| column.is_identity()).unwrap_or(0);
