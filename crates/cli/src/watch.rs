@@ -117,7 +117,8 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
 }
 
 fn is_outage(error: &Error) -> bool {
-    matches!(error, Error::Timeout(_) | Error::Stalled(_) | Error::Refused(_))
+    matches!(error, Error::Timeout(_) | Error::Late(_) | Error::Stalled(_) | Error::Refused(_))
+        || error.is_home_locked()
 }
 
 fn print(change: &Change, subscription: &Subscription, format: Format) -> io::Result<()> {

@@ -207,6 +207,14 @@ impl Error {
         2 * self.failures().iter().filter(|failure| failure.fault.is_other_version()).count() > self.failures().len()
     }
 
+    pub(crate) const HOME_LOCKED: &str =
+        "cannot keep what this client has seen: another process or tab keeps its home locked, or it is too slow";
+
+    /// Whether the home could not be used in time. Unlike a damaged one, it may be usable later.
+    pub fn is_home_locked(&self) -> bool {
+        matches!(self, Self::Home(why) if why == Self::HOME_LOCKED)
+    }
+
     pub fn failures(&self) -> &[Failure] {
         match self {
             Self::Timeout(failures) | Self::Busy(failures) | Self::Refused(failures) => &failures.0,

@@ -405,10 +405,7 @@ impl<D: Platform> LightClientOn<D> {
         });
         match select(pin!(visit), pin!(self.wait_for_home(deadline, &has_acted))).await {
             Either::Left((visited, _)) => visited,
-            Either::Right(_) => Err(Error::Home(
-                "cannot keep what this client has seen: another process or tab keeps its home locked, or it is too slow"
-                    .into(),
-            )),
+            Either::Right(_) => Err(Error::Home(Error::HOME_LOCKED.into())),
         }
     }
 

@@ -15,7 +15,11 @@ pub struct Watcher {
 
 impl Watcher {
     pub fn start(site: &Site, name: &'static str, options: &[&str], sql: &str) -> Self {
-        let mut command = site.troth(&["watch", "--format", "json", "--timeout", "55", "-c", sql]);
+        Self::with_timeout(site, name, "55", options, sql)
+    }
+
+    fn with_timeout(site: &Site, name: &'static str, seconds: &str, options: &[&str], sql: &str) -> Self {
+        let mut command = site.troth(&["watch", "--format", "json", "--timeout", seconds, "-c", sql]);
         command.args(options).args(["--home", &format!("{name}.home")]);
         let file = |name: &str| File::create(site.path(name)).unwrap();
         let notes = format!("{name}.notes");
@@ -174,4 +178,18 @@ fn a_cursor_of_another_history_is_refused() {
 fn a_bare_height_of_another_history_is_refused() {
     let note = first_note_on_another_network(|height| ["--after", height]);
     assert!(!note.contains("Watching"), "FB6: it passes over the changes up to that height");
+}
+
+#[test]
+fn a_watcher_outlasts_a_process_that_keeps_its_home_locked() {
+    let site = site(&["--servers", "1"]);
+    let watcher = Watcher::with_timeout(&site, "shared", "3", &["--network", "net/network.json"], QUERY);
+    let mut files = std::fs::read_dir(site.path("shared.home")).unwrap().map(|file| file.unwrap().path());
+    let lock = File::open(files.find(|path| path.extension().is_some_and(|it| it == "lock")).unwrap()).unwrap();
+    lock.lock().unwrap();
+    let height = write(&site, "INSERT INTO t VALUES (1, 7, 100, '')");
+    until("it has waited in vain", || (site.read("shared") + &site.read("shared.notes")).lines().count() > 1);
+    assert_eq!(site.read("shared"), "");
+    lock.unlock().unwrap();
+    assert_eq!(watcher.record(&site, &height), [change(height, json!([[1, 100]]), json!([]))]);
 }
