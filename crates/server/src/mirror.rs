@@ -134,6 +134,9 @@ impl Following<'_> {
         );
         let Inbox { news, wishes, mut failures } = inbox;
         service.states.epochs.catch_up_with(&roster.trust());
+        if let Some(voted) = self.operator.and_then(|operator| operator.candidate) {
+            service.status.note_suspect(voted.lock().is_suspect());
+        }
         port(http::Endpoints { service: service.clone(), roster: roster.clone(), validator: None, timing, limits });
 
         let refresh =

@@ -69,9 +69,7 @@ fn so_does_a_copy_and_the_original_then_doubts_its_genuine_record() {
 fn a_candidate_that_could_not_vote_does_not_announce_itself() {
     let mut site = Site::openhand(1);
     let key = make_newcomer(&site, 10);
-    let settings = site.read("net/server-10/settings.toml");
-    let address = settings.lines().find_map(|line| line.strip_prefix("peer_listen = ")).unwrap().trim_matches('"');
-    let taken = std::net::TcpListener::bind(address).unwrap();
+    let taken = take_port_for_peers(&site);
     site.set(10, "clock_ahead_s", 600);
     site.serve_aloud(10);
     let id = crate::governance::propose(&site, &format!("ADD SERVER '{key}'"));
@@ -86,4 +84,26 @@ fn a_candidate_that_could_not_vote_does_not_announce_itself() {
     site.serve(10);
     until("it is admitted", || is_enacted(&site));
     pay(&site, 1);
+}
+
+fn take_port_for_peers(site: &Site) -> std::net::TcpListener {
+    let settings = site.read("net/server-10/settings.toml");
+    let address = settings.lines().find_map(|line| line.strip_prefix("peer_listen = ")).unwrap().trim_matches('"');
+    std::net::TcpListener::bind(address).unwrap()
+}
+
+#[test]
+fn a_rebooted_candidate_says_that_it_is_suspect_before_its_checks_have_passed() {
+    let mut site = Site::openhand(1);
+    let key = make_newcomer(&site, 10);
+    site.serve(10);
+    crate::governance::propose(&site, &format!("ADD SERVER '{key}'"));
+    crate::finding_peers::until_announced(&site, 10);
+    site.power_off([10]);
+    let taken = take_port_for_peers(&site);
+    site.serve(10);
+    until("it answers", || !status(&site, 10).is_null());
+    assert_eq!(status(&site, 10)["suspect"], true);
+    drop(taken);
+    until("it has announced itself again", || status(&site, 10)["suspect"] == false);
 }
