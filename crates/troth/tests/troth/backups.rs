@@ -255,6 +255,28 @@ fn a_backup_without_any_block_will_do() {
     site.sql_with(&["--server", &mirror], &payment(2, 1, 7, 500)).expect("committed");
 }
 
+/// The signed block is a fork already, so the three cannot take the later writes of server 3 from it.
+#[test]
+fn a_restart_by_signatures_says_how_to_go_on_from_an_intact_validator() {
+    let mut site = with_rolling_backups();
+    shell(&site, "rm -r backup-0/data/log net/server-[012]/data");
+    let folders = ["net/server-0", "net/server-1", "net/server-2"];
+    let signed =
+        site.run(&[&["disk", "rebuild", "--from", "backup-0/data", "--signatures", "signed"], &folders[..]].concat());
+    assert_eq!(signed.code, 0, "{}", signed.stderr);
+    allow_second_history(&site, 0..3);
+    (0..4).for_each(|server| site.serve_aloud(server));
+    for words in ["has data of another history", "rebuild all the others from its data"] {
+        until("it says what to do", || said(&site, 0).contains(words));
+    }
+
+    site.kill(0..4);
+    rebuild(&site, 0..3, "net/server-3/data");
+    allow_second_history(&site, 0..3);
+    (0..4).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 5);
+}
+
 /// The log of server 0 has a final block above a gap.
 #[test]
 fn a_backup_of_a_server_that_lacked_blocks_will_do() {
