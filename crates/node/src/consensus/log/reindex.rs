@@ -14,7 +14,7 @@ use commonware_utils::sequence::U64;
 
 use super::{
     archives::{LogLayout, failed},
-    section,
+    section::{self, Entry},
     survey::{BLOCKS, CERTIFICATES, Part, Survey},
 };
 use crate::Error;
@@ -25,16 +25,25 @@ const RECHECKED_ENTRIES: usize = 128;
 /// How many entries of each section the engine knows to be synced. It does not read their values when it starts.
 struct SyncMarks<E: Context>(Metadata<E, U64, u64>);
 
+#[derive(Clone, Copy)]
+struct Section {
+    number: u64,
+    has_later_blocks: bool,
+}
+
 pub async fn reindex<E: Context>(runtime: &E, layout: &LogLayout) -> Result<(), Error> {
     let mut block_marks = SyncMarks::open(runtime, layout, BLOCKS).await?;
     let mut certificate_marks = SyncMarks::open(runtime, layout, CERTIFICATES).await?;
     let (mut survey, mut rechecked) = (Survey::new(runtime, layout), RECHECKED_ENTRIES);
+    let mut has_later_blocks = false;
     for number in survey.sections().await.map_err(failed)? {
         let marks = [block_marks.of(number), certificate_marks.of(number)];
         let believed = marks.map(|mark| mark.saturating_sub(rechecked));
-        rechecked = 0;
         let mut parts = survey.read(number, believed).await.map_err(failed)?;
-        if parts.iter().all(is_fully_listed) {
+        let section = Section { number, has_later_blocks };
+        has_later_blocks |= !parts[0].held.is_empty();
+        rechecked = rechecked.saturating_sub(parts[0].held.len());
+        if parts.iter().zip(marks).all(|(part, mark)| is_fully_listed(part) && !section.ends_in_gap(part, mark)) {
             continue;
         }
         // A repair below a mark clears it, and the engine then checks every value.
@@ -47,9 +56,9 @@ pub async fn reindex<E: Context>(runtime: &E, layout: &LogLayout) -> Result<(), 
             let height = layout.chain.base.0 + height;
             return Err(failed(format!("it holds another block in the place of block {height}")));
         }
-        block_marks = replace_index(runtime, layout, (BLOCKS, number), blocks, block_marks).await?;
+        block_marks = replace_index(runtime, layout, (BLOCKS, section), blocks, block_marks).await?;
         certificate_marks =
-            replace_index(runtime, layout, (CERTIFICATES, number), certificates, certificate_marks).await?;
+            replace_index(runtime, layout, (CERTIFICATES, section), certificates, certificate_marks).await?;
     }
     Ok(())
 }
@@ -66,20 +75,22 @@ fn kept_by_engine<B: Blob>(part: &Part<B>) -> usize {
 async fn replace_index<E: Context>(
     runtime: &E,
     layout: &LogLayout,
-    (archive, number): (&str, u64),
+    (archive, section): (&str, Section),
     part: Part<E::Blob>,
     marks: SyncMarks<E>,
 ) -> Result<SyncMarks<E>, Error> {
-    if is_fully_listed(&part) {
+    let (number, synced) = (section.number, marks.of(section.number));
+    let ends_in_gap = section.ends_in_gap(&part, synced);
+    if is_fully_listed(&part) && !ends_in_gap {
         return Ok(marks);
     }
-    let (entries, partition, synced) = (part.in_file_order(), layout.partition(archive, "keys"), marks.of(number));
+    let (entries, partition) = (part.in_file_order(), layout.partition(archive, "keys"));
     // Without its mark, the engine would take such a loss for a torn write.
-    let has_lost_synced_end = match synced.checked_sub(1).and_then(|last| *part.listed.get(last)?) {
+    let has_lost_synced_end = match last_synced(&part, synced) {
         Some(last) => entries.iter().all(|entry| entry.extent.end() < last.extent.end()),
         None => entries.len() < synced,
     };
-    if has_lost_synced_end {
+    if has_lost_synced_end && !ends_in_gap {
         return Err(failed(format!("section {number} of its {archive} has lost values that were synced")));
     }
     let kept = kept_by_engine(&part);
@@ -98,6 +109,18 @@ async fn replace_index<E: Context>(
     let marks = if kept < synced { marks.clear(number).await? } else { marks };
     section::replace_index(runtime, &partition, number, &entries).await.map_err(failed)?;
     Ok(marks)
+}
+
+impl Section {
+    /// Whether the last of the `synced` values is damaged, although the file is of full length and the log goes on.
+    fn ends_in_gap<B: Blob>(self, part: &Part<B>, synced: usize) -> bool {
+        let is_damaged = |last: Entry| last.extent.end() <= part.values.end() && !part.held.contains_key(&last.height);
+        self.has_later_blocks && !part.held.is_empty() && last_synced(part, synced).is_some_and(is_damaged)
+    }
+}
+
+fn last_synced<B>(part: &Part<B>, synced: usize) -> Option<Entry> {
+    *part.listed.get(synced.checked_sub(1)?)?
 }
 
 impl<E: Context> SyncMarks<E> {

@@ -216,3 +216,23 @@ fn an_old_damaged_block_is_only_a_gap() {
         }
     });
 }
+
+#[test]
+fn the_newest_blocks_are_rechecked_although_a_new_section_has_just_begun() {
+    let history = history(|_| ());
+    let stored_bytes = history[PER_SECTION as usize - 1].0.encode().len() + 4;
+    for later in [1, 0] {
+        deterministic::Runner::default().start(async |disk| {
+            store(disk.child("first"), &history, 0..PER_SECTION + 2).await;
+            store(disk.child("second"), &history, PER_SECTION + 2..PER_SECTION + 4).await;
+            let flip = |bytes: &mut Vec<u8>| *bytes.iter_mut().nth_back(later * stored_bytes).unwrap() ^= 1;
+            edit(&disk, (BLOCKS, "values", 0), flip).await;
+            let missing = [PER_SECTION - 1 - later as u64].into_iter().chain(PER_SECTION + 4..COUNT);
+            for start in ["damaged", "again"] {
+                assert_eq!(lost(disk.child(start), &history).await[0], Vec::from_iter(missing.clone()));
+            }
+            store(disk.child("fetched"), &history, 0..COUNT).await;
+            assert_eq!(lost(disk.child("filled"), &history).await, [[0; 0]; 2]);
+        });
+    }
+}
