@@ -1,6 +1,6 @@
 # TA1: a staff key held up its revocation at a mirror
 
-**Found by** an independent test of the promises.
+**Found by** an independent test of the promises, as a lead. Its load did not show the wait beside healthy validators, but the test below does, with an upstream that is slow to answer.
 
 **How it showed.** While many writes of a staff key waited at a mirror, its member's `REVOKE KEY` through that mirror waited behind them.
 
