@@ -11,3 +11,5 @@
 **Test.** `troth: backups::a_restart_by_signatures_says_how_to_go_on_from_an_intact_validator` follows that advice, and ends with every confirmed write.
 
 **Cost.** None. The wait still needs the operators to end it.
+
+**Review.** An independent review found that the first wording would also have been given beside a second history that already runs, whose writes it would have thrown away.

@@ -49,9 +49,10 @@ impl WaitReport {
             let options = String::from_iter(possible_holders.iter().map(|key| format!(" --without {key}")));
             return format!(
                 "this server begins no second history while the validators {absent:?} do not answer, since their disks may \
-                 hold later writes. Start them, and any that has replaced one, and check their addresses. If one runs and \
-                 this log places it in another history, rebuild all the others from its data. If their data is \
-                 gone for good, stop this server, repeat its `troth disk vouch --despite-lost-votes` with{options} added, \
+                 hold later writes. Start them, and any that has replaced one, and check their addresses. If the chain has \
+                 not resumed anywhere, and one runs but this log places it in another history, rebuild all the others \
+                 from its data. If their data is gone for good, stop this server, repeat its \
+                 `troth disk vouch --despite-lost-votes` with{options} added, \
                  and start it again. Every write that only they hold is then lost"
             );
         }
