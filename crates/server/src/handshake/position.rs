@@ -1,9 +1,9 @@
 //! What a validator tells its peers of where it stands, and how two such positions show a fork.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 use troth_database::State;
-use troth_model::Header;
+use troth_model::{Hash, Header, Height};
 use troth_node::{Service, history::FinalBlock};
 
 /// Each block is given with its epoch.
@@ -49,6 +49,16 @@ impl Position {
                 || self.executed.is_some_and(|(epoch, own)| epoch < their_epoch && own.time > theirs.time)
         })
     }
+
+    /// Whether a history has another block in the place of one of these. `block_at` gives the epoch and the hash of its blocks.
+    ///
+    /// Only a void block is excused. That is never executed, and a block of a later epoch takes its height.
+    pub fn departs_from(&self, block_at: impl Fn(Height) -> Option<(u64, Hash)>) -> bool {
+        let rivals_epoch =
+            |block: FinalBlock| block_at(block.height).filter(|&(_, hash)| hash != block.hash).map(|(epoch, _)| epoch);
+        self.executed.is_some_and(|(_, block)| rivals_epoch(block).is_some())
+            || self.logged.is_some_and(|(epoch, block)| rivals_epoch(block).is_some_and(|rivals| rivals <= epoch))
+    }
 }
 
 impl OwnPosition {
@@ -66,13 +76,17 @@ impl OwnPosition {
     pub fn compare(&self, theirs: &Position) -> Verdict {
         let (header, state) = &*self.newest;
         // Damage to the state is dealt with when execution or a query meets it.
-        let is_lacking = |(epoch, block): (u64, FinalBlock)| {
-            block.height < header.height
-                && matches!(state.past_header(block.height), Ok(Some(own)) if own.epoch == epoch && own.block != block.hash)
+        let block_at = |height: Height| {
+            let own = match height.cmp(&header.height) {
+                Ordering::Less => state.past_header(height).ok()??,
+                Ordering::Equal => header.clone(),
+                Ordering::Greater => return None,
+            };
+            Some((own.epoch, own.block))
         };
         if self.position.cannot_precede(theirs)
             || theirs.cannot_precede(&self.position)
-            || theirs.blocks().any(is_lacking)
+            || theirs.departs_from(block_at)
         {
             Verdict::Forked
         } else if self.is_replaying {

@@ -41,6 +41,19 @@ fn positions_show_a_fork_by_their_dates_but_void_blocks_do_not() {
 }
 
 #[test]
+fn another_block_at_a_height_shows_a_fork_unless_it_may_be_void() {
+    let block_at = |height: Height| (height <= Height(9)).then(|| (1, block(height.0, height.0).hash));
+    for epoch in 0..3 {
+        let departs = |block| {
+            let told = Some((epoch, block));
+            [(told, None), (None, told)].map(|(executed, logged)| Position { executed, logged }.departs_from(block_at))
+        };
+        assert_eq!([departs(block(5, 5)), departs(block(10, 11))], [[false; 2]; 2]);
+        assert_eq!(departs(block(5, 6)), [true, epoch >= 1], "epoch {epoch}");
+    }
+}
+
+#[test]
 fn liars_neither_stop_a_validator_nor_keep_its_gate_shut() {
     let (keys, now, mut handshakes) = (validators(), Instant::now(), Handshakes::default());
     keys[1..3].iter().for_each(|liar| handshakes.hear(liar, &reply(Forked), Consistent, now));

@@ -5,7 +5,7 @@ use crate::{
     forks::{begin_second_history, until_stopped_at_fork, with_a_short_second_history, with_backups},
     governance::pass,
     harness::{Site, payment, until},
-    mirrors::{said, url, wait_for_blocks},
+    mirrors::{said, status, url, wait_for_blocks},
     missed_epochs::until_it_has_a_proof,
     relay::relay,
     restores::{shell, until_ready},
@@ -79,5 +79,21 @@ fn a_validator_that_keeps_only_its_vote_record_notices_a_second_history() {
     site.serve_aloud(3);
     until_ready(&site, 3);
     site.kill([0]);
+    assert_commits(&site);
+}
+
+/// At the height of its last block, which is of epoch 1, the second history is still in epoch 0.
+#[test]
+fn a_validator_of_the_first_history_stops_although_the_second_has_ended_its_epoch_later() {
+    let mut site = with_a_lost_epoch();
+    let last = crate::salvage::read(&site, "net/server-3", crate::following::COUNT)["height"].as_u64().unwrap();
+    until("the second history is longer", || status(&site, 0)["height"].as_u64() > Some(last + 4));
+    shell(&site, "rm -r home");
+    pass(&site, &same_rules());
+    (0..3).for_each(|server| until_it_has_a_proof(&site, server));
+    wait_for_blocks(&site, 4);
+    hide_the_peers_urls(&site);
+    site.serve_aloud(3);
+    until_stopped_at_fork(&site, 3, "net/server-3");
     assert_commits(&site);
 }
