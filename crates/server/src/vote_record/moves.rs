@@ -134,4 +134,13 @@ mod known_issues {
     fn a_chmod_of_a_mounted_folder_needs_no_home_after_a_reboot() {
         assert!(!is_taken_for_a_rename(None), "G33: it is in doubt");
     }
+
+    /// An old folder that is moved back and then given a `chmod` shows the same.
+    #[test]
+    #[should_panic(expected = "TC2:")]
+    fn a_chmod_beside_a_new_file_is_no_rename_after_a_reboot() {
+        let [last_vote, new_file, chmod] = [1, 2, 3].map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
+        let trace = Trace { time: chmod, parent_changed: Some(new_file), is_on_voted: false };
+        assert!(!trace.is_rename(last_vote, Some(Witness::Note)), "TC2: it is in doubt");
+    }
 }
