@@ -11,3 +11,5 @@
 **Tests.** `troth: second_histories::a_validator_of_the_first_history_stops_although_the_second_has_ended_its_epoch_later`, and `another_block_at_a_height_shows_a_fork_unless_it_may_be_void`.
 
 **Cost.** None.
+
+**Review.** An independent review found no false fork among sound validators. One whose wrong execution runs on into void blocks during a handshake now stops, where it fetched a state.
