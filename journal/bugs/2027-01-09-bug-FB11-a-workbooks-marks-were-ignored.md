@@ -10,6 +10,6 @@
 
 **Test.** `a_debit_that_only_its_format_marks_is_not_stored_as_a_credit` and `a_number_of_days_or_seconds_is_not_put_on_another_day` in `crates/cli/src/reader/tests/signs.rs`.
 
-**Cost, and what is left.** The library gives no formats for xls and xlsb.
+**Cost, and what is left.** The library gives no formats for xls and xlsb, so two small readers now take them from the records of the file. Such a sheet is read once more, and meets the refusals of xlsx. Their test is `the_formats_of_xls_and_xlsb_cells_count_too`, on files that SheetJS and LibreOffice wrote. None that Excel wrote was at hand.
 
 **Smaller finds of the same test.** `--dates serial` took 260304 for a day in 2612, and now refuses six digits. Unix seconds ignored `--time-zone` in a `DATE`, and are now refused where it changes the day. The first fix stored the local day, and an independent test showed that this doubled the rows of an earlier release. A repeated header with its columns swapped turned the signs below it under `--skip-bad-lines`, and now ends the reading. A `default` is not multiplied. That stays, since mappings rely on it, and the manual now says so.

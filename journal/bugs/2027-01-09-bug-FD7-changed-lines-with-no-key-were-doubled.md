@@ -10,4 +10,6 @@
 
 **Test.** `import_lookalikes::a_line_with_an_empty_key_is_noticed_in_capitals` and `a_line_with_an_empty_key_is_noticed_without_its_seconds`.
 
-**Cost, and what is left.** One more scan of the file's period. The deleted row still goes unnoticed, and no fix was tried. `a_finished_import_misses_a_deleted_row_with_an_empty_key` is its expected failure.
+**Cost, and what is left.** One more scan of the file's period.
+
+**A further fix.** A finished import now counts the stored rows that equal its lines with no key. It fails if there are too few, and the history shows that such a row was deleted or changed since its plan. A bare count would also have failed for lines that were taken for lookalikes. That costs a rerun one more scan of the period. The test is `a_finished_import_notices_a_deleted_row_with_an_empty_key`.

@@ -10,4 +10,6 @@
 
 **Test.** `a_zone_is_told_from_words_that_look_like_one` in `crates/cli/src/reader/tests/signs.rs`.
 
-**Cost, and what is left.** Only a few cities are known. The ditto marks and the moved rows are open, and no fix was tried. `ditto_marks_are_noticed_beside_a_stray_comma` and `a_moved_row_is_found_once_the_mapping_names_its_new_fund` are their expected failures.
+**Cost, and what is left.** Only a few cities are known. That rest is the known issue G52.
+
+**A further fix.** Two quotes that stand alone make a record bad even if their rows have stray separators or lack their last, provided that a bare figure lies between them. The test is `ditto_marks_are_noticed_beside_a_stray_comma`. The moved rows are found as in TD10, and `a_moved_row_is_found_once_the_mapping_names_its_new_fund` shows it.

@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** A book with a stray `£` needs the option. A currency that only the format of a cell shows is still not seen.
 
-**A further fix.** The reader now takes each cell's currency from its format, in xlsx and ods. It refuses a column that shows two, or one on only a few of its cells, unless each line names its own. An xlsx sheet is read twice if its workbook has such a format. The test is `a_currency_that_only_the_format_of_a_cell_shows_is_heeded`. The library gives no formats for xls and xlsb.
+**A further fix.** The reader now takes each cell's currency from its format, in xlsx and ods. It refuses a column that shows two, or one on only a few of its cells, unless each line names its own. An xlsx sheet is read twice if its workbook has such a format. The test is `a_currency_that_only_the_format_of_a_cell_shows_is_heeded`. FB11 added xls and xlsb.

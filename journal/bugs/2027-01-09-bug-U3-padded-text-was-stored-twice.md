@@ -17,3 +17,5 @@
 **A further fix.** The history holds what an updated row once was, so the import now pairs lines with those versions too, if the row still exists. That is a second scan of the period. Imports of one home and label take turns. The tests are in `import_spellings`. From two homes at once, both can still store a line. The validators see two different keys, and only an id made from the meaning could stop that, which earlier releases would not find. `imports_that_run_at_once_from_two_homes_store_each_line_once` is expected to fail.
 
 **A third fix.** A run of lines whose references have an unknown spelling needs `--lookalikes`, as in G13. Texts that differ in their zeros need `--leading-zeros` where the files seem unrelated, and get a note elsewhere. The test is `texts_that_differ_in_their_zeros_are_not_taken_for_one_in_unrelated_files`.
+
+**The seeded test on 0bbf725c.** With that release's program, `import_ledgers::the_table_equals_the_ledger_however_it_was_exported` fails at seed 0 on U1: a workbook's second sheet is taken for its first. With the home's records deleted before each import, which sets U1 aside, the same seed shows this bug. The table then has 84 rows beyond the ledger's 150, and lacks none.

@@ -30,6 +30,7 @@ mod snapshot;
 mod source;
 mod split_day;
 mod unmerged;
+mod updated;
 mod window;
 
 use crate::{
@@ -40,14 +41,13 @@ use crate::{
 use anyhow::{Context, Result, bail, ensure};
 use history::History;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use lookalikes::Lookalikes;
-use pairing::LeadingZeros;
+use pairing::Answer;
 use progress::{BadLine, Progress};
 use recognise::Recognised;
 use record::Record;
+use resume::Planning;
 use sender::Sender;
 use source::{Input, Source};
-use split_day::SplitDay;
 use std::{
     path::{Path, PathBuf},
     process::ExitCode,
@@ -95,15 +95,15 @@ pub struct Args {
     /// What the lines of the file's first or last day are that equal stored rows, if exports split that day and ids are
     /// made from values [default: the same, but refuse them if there is a sign that they are new]
     #[arg(long, value_enum, value_name = "WHAT")]
-    split_day: Option<SplitDay>,
+    split_day: Option<Answer>,
     /// What a line is that equals a stored row, except that one has a key or reference such as 007 and the other 7
     /// [default: refuse the file]
     #[arg(long, value_enum, value_name = "WHAT")]
-    leading_zeros: Option<LeadingZeros>,
+    leading_zeros: Option<Answer>,
     /// What the lines are that look like stored rows which the file lacks, or that equal stored rows and have an empty key
     /// [default: refuse the file]
     #[arg(long, value_enum, value_name = "WHAT")]
-    lookalikes: Option<Lookalikes>,
+    lookalikes: Option<Answer>,
     #[command(flatten)]
     connect: connect::Args,
     #[command(flatten)]
@@ -174,11 +174,10 @@ impl Import<'_> {
             if starts_over {
                 ensure!(is_recognised || self.is_planned(&source, &progress).await?, other_plan(&record));
             }
+            let planning = Planning { source: &source, remembered: &remembered, sender: &sender, record: &record };
             let (plan, overtaken) = match starts_over {
-                true => {
-                    (self.start_over(&source, &mut progress, &remembered, &sender, &record).await?, Default::default())
-                }
-                false => self.go_on(&source, &mut progress, &remembered, &sender, &record).await?,
+                true => (self.start_over(planning, &mut progress).await?, Default::default()),
+                false => self.go_on(planning, &mut progress).await?,
             };
             subject.take().map(|subject| subject.store(&record)).transpose()?;
             bar.reset();
@@ -194,9 +193,16 @@ impl Import<'_> {
         let when = if is_repeat { " by an earlier run, and none by this one" } else { "" };
         show::note(&format!("{} imported{when}; {}", show::count(imported, "row"), show::count(bad, "bad line")));
         if is_repeat && progress.rejected() > 0 {
-            show::note(
-                "The rejected lines may have been stored since, so they are not tried again. Import them from a new file.",
-            );
+            // With made ids, a line by itself could be taken for an equal one that is stored.
+            let advice = match source.formula {
+                Some(_) => {
+                    format!("If they have not, delete {} and import the whole file again", record.path().display())
+                }
+                None => "Import them from a new file".into(),
+            };
+            show::note(&format!(
+                "The rejected lines may have been stored since, so they are not tried again. {advice}."
+            ));
         }
         sent?;
         if had_imported

@@ -1,9 +1,9 @@
 //! Gives each line that the table holds the key that it has there, and each other line a key that is free.
 
 use super::{
-    lookalikes::{Copies, Leftovers, Lookalikes, Matches, QUESTION},
+    lookalikes::{Copies, Leftovers, Matches, QUESTION},
     overlap::Overlap,
-    pairing::{Identity, LeadingZeros, Matcher, Pairing},
+    pairing::{Answer, Identity, Matcher, Pairing},
     repeats,
     scratch::{Run, Sorter, Spool},
     snapshot::values_in,
@@ -57,13 +57,13 @@ struct Lines(Option<(u64, u64)>);
 
 /// Returns all of the file's lines in their order. `revise` may take a line's twin away.
 ///
-/// `unmerged` has the rows that equal lines but for their merged cells.
+/// `suspects` has the rows that equal lines but for their merged cells, or only since an update.
 pub fn adopt(
     overlap: &Overlap,
-    unmerged: &Matches,
+    suspects: &Matches,
     matcher: &mut Matcher,
     revise: impl Fn(&mut Pairing),
-    lookalikes: Option<Lookalikes>,
+    lookalikes: Option<Answer>,
     dir: &Path,
 ) -> io::Result<(Run<Line>, Findings)> {
     let (source, mut sorter, mut findings) = (matcher.source, Sorter::new(dir)?, Findings::default());
@@ -76,10 +76,10 @@ pub fn adopt(
     // gift's line has given up.
     let mut vacated = HashMap::new();
     let (mut all_strangers, mut new_lines, mut copies) = (HashSet::new(), 0, Copies::default());
-    let mut leftovers = Leftovers::new(matcher.table, source, dir)?.filter(|_| lookalikes != Some(Lookalikes::New));
+    let mut leftovers = Leftovers::new(matcher.table, source, dir)?.filter(|_| lookalikes != Some(Answer::New));
     let made_id = |row: &[Value]| formula.map(|formula| row[formula.place].clone());
-    let (mut unclaimed, mut new_unmerged) =
-        (HashSet::<_>::from_iter(unmerged.values().map(|row| made_id(row))), Vec::new());
+    let (mut unclaimed, mut new_suspects) =
+        (HashSet::<_>::from_iter(suspects.values().map(|row| made_id(row))), Vec::new());
     overlap.for_each(|_, equals| {
         if equals.lines.is_empty() && formula.is_none() {
             return Ok(());
@@ -113,7 +113,7 @@ pub fn adopt(
                     free.find(|(_, id)| !ids.contains(id)).expect("the ids do not end");
             } else {
                 new_lines += 1;
-                new_unmerged.extend(unmerged.get(&line.number).map(|row| (line.number, row.clone())));
+                new_suspects.extend(suspects.get(&line.number).map(|row| (line.number, row.clone())));
                 strangers.pop().into_iter().for_each(|id| copies.add(matcher, line.number, row, id));
             }
             sorter.push(line)?;
@@ -123,7 +123,7 @@ pub fn adopt(
     })?;
 
     let mut matches = leftovers.map(Leftovers::matches).transpose()?.unwrap_or_default();
-    matches.extend(new_unmerged.into_iter().filter(|(_, row)| unclaimed.contains(&made_id(row))));
+    matches.extend(new_suspects.into_iter().filter(|(_, row)| unclaimed.contains(&made_id(row))));
     if lookalikes.is_none() && !matches.is_empty() {
         let examples = matches.iter().take(EXAMPLES_MAX);
         let mut examples = examples.map(|(line, row)| format!("line {line} looks like ({})", describe(matcher, row)));
@@ -137,8 +137,9 @@ pub fn adopt(
             show::count(copies.ids.len() as u64, "line")
         ));
     }
-    if !copies.are_an_export() || lookalikes != Some(Lookalikes::Same) {
-        std::mem::take(&mut copies.ids).into_keys().for_each(|line| findings.under_other_ids.add(line));
+    if !copies.are_an_export() || lookalikes != Some(Answer::Same) {
+        let new = std::mem::take(&mut copies.ids).into_keys().filter(|line| !matches.contains_key(line));
+        new.for_each(|line| findings.under_other_ids.add(line));
     }
     let key = repeats::lookup_key(matcher.table, &source.filled_places).filter(|_| !overlap.moves.is_empty());
     let (mut sorted, mut spool) = (sorter.finish()?, Spool::new(dir)?);
@@ -180,7 +181,7 @@ fn describe(Matcher { table, source, .. }: &Matcher, row: &[Value]) -> String {
 
 impl Findings {
     /// Fails if a line may as well be a new row, and the user has not said which it is.
-    pub fn check(&self, zeros: Option<LeadingZeros>) -> Result<()> {
+    pub fn check(&self, zeros: Option<Answer>) -> Result<()> {
         if let Some(doubt) = &self.doubt {
             bail!("{doubt}; {QUESTION}");
         }

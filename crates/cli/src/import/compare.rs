@@ -4,26 +4,26 @@ use super::{
     Import,
     adoption::adopt,
     keyless,
-    lookalikes::Lookalikes,
+    lookalikes::Matches,
     overlap::{Overlap, Search},
-    pairing::{LeadingZeros, Matcher},
+    pairing::{Answer, Matcher},
     plan::Plan,
     progress::Progress,
     repeats,
     scratch::Run,
     snapshot::{self, Snapshot},
     source::{Line, Source},
-    split_day::{Cells, Edges, SplitDay},
-    unmerged,
+    split_day::{Cells, Edges},
+    unmerged, updated,
 };
 use crate::show;
 use anyhow::{Context, Result};
 
 /// What is known about the lines that may or may not be stored rows.
 struct Answers {
-    split_day: Option<SplitDay>,
-    zeros: Option<LeadingZeros>,
-    lookalikes: Option<Lookalikes>,
+    split_day: Option<Answer>,
+    zeros: Option<Answer>,
+    lookalikes: Option<Answer>,
 }
 
 impl Import<'_> {
@@ -34,16 +34,20 @@ impl Import<'_> {
         let snapshot = Snapshot::newest(self.light_client, self.table).await;
         let snapshot = snapshot.context("cannot confirm what an earlier run imported")?;
         if let Some(key) = repeats::lookup_key(self.table, &source.filled_places) {
-            let zeros = self.args.leading_zeros.or(Some(LeadingZeros::Same));
-            let answers = |lookalikes| Answers { split_day: Some(SplitDay::Same), zeros, lookalikes: Some(lookalikes) };
+            let lost = keyless::first_lost_line(snapshot, source, key, progress.planned_at, self.home).await?;
+            if lost.is_some_and(|line| line <= last_line) {
+                return Ok(lost);
+            }
+            let zeros = self.args.leading_zeros.or(Some(Answer::Same));
+            let answers = |lookalikes| Answers { split_day: Some(Answer::Same), zeros, lookalikes: Some(lookalikes) };
             let (stated, cells) = (self.args.lookalikes, Cells::new());
-            let lines = self.as_stored(source, snapshot, &cells, answers(stated.unwrap_or(Lookalikes::New))).await?;
+            let lines = self.as_stored(source, snapshot, &cells, answers(stated.unwrap_or(Answer::New))).await?;
             let missing = repeats::first_missing_line(snapshot, key, lines.items(), last_line).await?;
             if missing.is_none() || stated.is_some() || self.has_lost_any(source, &lines, progress.planned_at).await? {
                 return Ok(missing);
             }
             // Nothing that the import stored is gone, so it may have been told that the line is the row that it looks like.
-            let lines = self.as_stored(source, snapshot, &cells, answers(Lookalikes::Same)).await?;
+            let lines = self.as_stored(source, snapshot, &cells, answers(Answer::Same)).await?;
             return repeats::first_missing_line(snapshot, key, lines.items(), last_line).await;
         }
         let after = Some(progress.planned_at).filter(|_| progress.settled_by_v1.up_to == 0);
@@ -54,7 +58,7 @@ impl Import<'_> {
     }
 
     /// Only an import with a mapping looks for its lines under other keys.
-    pub fn matcher<'a>(&'a self, source: &'a Source, zeros: Option<LeadingZeros>) -> Option<Matcher<'a>> {
+    pub fn matcher<'a>(&'a self, source: &'a Source, zeros: Option<Answer>) -> Option<Matcher<'a>> {
         Matcher::new(self.table, source, zeros).filter(|_| self.args.mapping.is_some())
     }
 
@@ -66,7 +70,7 @@ impl Import<'_> {
         }
         let snapshot = self.snapshot_of(progress);
         let refusal = if progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
-        let split_day = self.args.split_day.or(progress.has_begun().then_some(SplitDay::Same));
+        let split_day = self.args.split_day.or(progress.has_begun().then_some(Answer::Same));
         let (zeros, lookalikes) = (self.args.leading_zeros, self.args.lookalikes);
         let answers = Answers { split_day, zeros, lookalikes };
         let mut lines = self.as_stored(source, snapshot, remembered, answers).await.context(refusal)?;
@@ -134,17 +138,18 @@ impl Import<'_> {
             _ => return Ok(source.lines.clone()),
         };
         let overlap = Overlap::find(snapshot, &source.lines, matcher.search(None), self.home).await?;
-        let unmerged = match lookalikes {
-            Some(Lookalikes::New) => Default::default(),
-            _ => unmerged::stored_rows(snapshot, &matcher, self.home).await?,
-        };
-        let (lines, findings) = match Edges::of(self.table, source)?.filter(|_| split_day != Some(SplitDay::Same)) {
-            None => adopt(&overlap, &unmerged, &mut matcher, |_| {}, lookalikes, self.home)?,
-            Some(edges) => {
+        let mut suspects = Matches::new();
+        if lookalikes != Some(Answer::New) {
+            suspects.extend(updated::stored_rows(snapshot, &overlap, &mut matcher).await?);
+            suspects.extend(unmerged::stored_rows(snapshot, &matcher, self.home).await?);
+        }
+        let (lines, findings) = match Edges::of(self.table, source)?.filter(|_| split_day != Some(Answer::Same)) {
+            None => adopt(&overlap, &suspects, &mut matcher, |_| {}, lookalikes, self.home)?,
+            Some(mut edges) => {
                 let ruling = edges.rule(&overlap, &mut matcher, remembered, split_day)?;
                 ruling.notes.iter().for_each(|note| self.note(note));
                 let revise = |pairing: &mut _| edges.revise(&ruling, remembered, pairing);
-                adopt(&overlap, &unmerged, &mut matcher, revise, lookalikes, self.home)?
+                adopt(&overlap, &suspects, &mut matcher, revise, lookalikes, self.home)?
             }
         };
         findings.check(zeros)?;

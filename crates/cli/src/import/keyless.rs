@@ -3,11 +3,12 @@
 //! The servers would accept such a line any number of times, so it is compared with the table by its values.
 
 use super::{
-    lookalikes::{Lookalikes, QUESTION},
+    lookalikes::QUESTION,
     overlap::{self, Equals, Overlap, Search},
+    pairing::Answer,
     repeats,
     scratch::{Run, Spool},
-    snapshot::{Snapshot, values_in},
+    snapshot::{Snapshot, ended_after, values_in},
     source::{Line, Source},
 };
 use crate::reader::{self, meaning};
@@ -17,14 +18,14 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     path::Path,
 };
-use troth_model::{ColumnId, Value};
+use troth_model::{ColumnId, Height, Table, Value};
 
 /// Returns the other lines, and the numbers of those that have no key and are taken for stored rows.
 pub async fn without_stored(
     snapshot: Snapshot<'_>,
     source: &Source,
     lines: Run<Line>,
-    stated: Option<Lookalikes>,
+    stated: Option<Answer>,
     dir: &Path,
 ) -> Result<(Run<Line>, Vec<u64>)> {
     let table = snapshot.table;
@@ -35,13 +36,12 @@ pub async fn without_stored(
     }
     let made_id = source.formula.as_ref().map(|formula| [reader::column_at(formula.place)]);
     let identity = |row: &[Value]| values_in(made_id.as_ref().map_or(key, |id| id), row);
-    let is_null = |row: &[Value]| values_in(key, row).contains(&Value::Null);
     let time_place = overlap::time_place(table, source);
     // Only one of a line and its row may have the reference, so that is no part of their meaning.
     let may_be_empty = |place: &usize| table.declared()[*place].nullable && !source.constant_places.contains(place);
     let reference = key.iter().map(|&column| reader::place(column)).filter(may_be_empty).exactly_one().ok();
-    let meaningful = source.compared_places.iter().copied().filter(|&place| Some(place) != reference).collect();
-    let search = Search::new(meaningful, overlap::period_places(table, source), None);
+    let meaningful = Vec::from_iter(source.compared_places.iter().copied().filter(|&place| Some(place) != reference));
+    let search = Search::new(meaningful.clone(), overlap::period_places(table, source), None);
     let search = Search { key: Some(&table.primary_key), ..search };
     // These are the times of the lines with no key that equal stored rows, and up to two of the stored lines with one.
     let (mut equal_lines, mut overlap_times) = (BTreeMap::new(), BTreeSet::new());
@@ -61,7 +61,7 @@ pub async fn without_stored(
             equal_lines.extend(keyless.into_iter().filter(is_stored).map(|line| (line.number, None)));
             return Ok(());
         }
-        let keyless_rows = stored.iter().filter(|row| is_null(row)).count();
+        let keyless_rows = stored.iter().filter(|row| is_null(key, row)).count();
         has_new_keyless |= keyless.len() > keyless_rows;
         for line in keyless.iter().take(keyless_rows) {
             has_null_key = true;
@@ -81,14 +81,20 @@ pub async fn without_stored(
         let respelt = respelt_lines(snapshot, source, key, &lines, &equal_lines, dir).await?;
         equal_lines.extend(respelt.into_iter().map(|line| (line, None)));
     }
+    if overlap_times.len() > 1 && has_new_keyless {
+        let search = Search::new(Vec::from_iter(time_place), overlap::period_places(table, source), None);
+        Overlap::find(snapshot, &lines, search, dir).await?.for_each(|_, equals| {
+            let corrected = corrected_lines(table, source, key, &meaningful, equals, &equal_lines);
+            equal_lines.extend(corrected.into_iter().map(|line| (line, None)));
+            Ok(())
+        })?;
+    }
     match (stated, equal_lines.iter().find(|(_, time)| !is_sure(time))) {
         _ if made_id.is_some() => {}
-        (Some(Lookalikes::Same), _) => {}
+        (Some(Answer::Same), _) => {}
         // With no line in doubt, the answer can only be about the others.
-        (Some(Lookalikes::New), None) => equal_lines.clear(),
-        (None, Some((line, _))) if may_overlap => {
-            bail!("line {line} equals a row that the table holds, and has no key to tell them apart; {QUESTION}")
-        }
+        (Some(Answer::New), None) => equal_lines.clear(),
+        (None, Some((line, _))) if may_overlap => bail!(question(*line)),
         _ => equal_lines.retain(|_, time| is_sure(time)),
     }
     let mut others = Spool::new(dir)?;
@@ -99,6 +105,95 @@ pub async fn without_stored(
         }
     }
     Ok((others.end_run()?, equal_lines.into_keys().collect()))
+}
+
+pub fn question(line: u64) -> String {
+    format!("line {line} looks like a row that the table holds, and has no key to tell them apart; {QUESTION}")
+}
+
+/// The unsent `lines` with no key for which others have stored equal rows `after` that height.
+pub async fn overtaken_lines(
+    snapshot: Snapshot<'_>,
+    source: &Source,
+    lines: &Run<Line>,
+    is_unsent: impl Fn(&Line) -> bool,
+    after: Height,
+    dir: &Path,
+) -> Result<Vec<u64>> {
+    let (table, places, mut overtaken) = (snapshot.table, &source.compared_places, Vec::new());
+    if let Some(key) = repeats::lookup_key(table, &source.filled_places).filter(|_| source.formula.is_none())
+        && repeats::any_lacks_key(table, key, lines)?
+    {
+        let search = Search::new(places.clone(), places.clone(), Some(after));
+        Overlap::find(snapshot, lines, search, dir).await?.for_each(|_, Equals { stored, lines, .. }| {
+            let sent_first =
+                lines.iter().filter(|line| is_null(key, line.sound())).sorted_by_key(|line| is_unsent(line));
+            let held = sent_first.take(stored.iter().filter(|row| is_null(key, row)).count());
+            overtaken.extend(held.filter(|line| is_unsent(line)).map(|line| line.number));
+            Ok(())
+        })?;
+    }
+    Ok(overtaken)
+}
+
+/// Among lines and rows of one time: the new lines with no key that have the texts, or else all the other values, of a row
+/// with none which the file lacks.
+fn corrected_lines(
+    table: &Table,
+    source: &Source,
+    key: &[ColumnId],
+    places: &[usize],
+    Equals { mut stored, mut lines, .. }: Equals,
+    equal_lines: &BTreeMap<u64, Option<i64>>,
+) -> Vec<u64> {
+    let is_new = |line: &Line| !equal_lines.contains_key(&line.number);
+    stored.retain(|row| is_null(key, row));
+    lines.retain(|line| is_null(key, line.sound()) || !is_new(line));
+    lines.sort_by_key(is_new);
+    let part = |of_text: bool| {
+        let is_in = |n: &usize| table.declared()[*n].kind.is_text() == of_text || source.constant_places.contains(n);
+        Vec::from_iter(places.iter().copied().filter(is_in))
+    };
+    let mut corrected = Vec::new();
+    for shared in [places.to_vec(), part(true), part(false)] {
+        let mut free = stored.into_iter().into_group_map_by(|row| meaning::of_row(table, &shared, row));
+        let take_row =
+            |line: &mut Line| free.get_mut(&meaning::of_row(table, &shared, line.sound())).and_then(Vec::pop).is_some();
+        corrected.extend(lines.extract_if(.., take_row).filter(is_new).map(|line| line.number));
+        stored = free.into_values().flatten().sorted().collect();
+    }
+    corrected
+}
+
+/// The first line with no key for which no equal row is left, if one was deleted or changed `after` that height.
+///
+/// A line may also lack an equal row because its import took it for one that only looks like it.
+pub async fn first_lost_line(
+    snapshot: Snapshot<'_>,
+    source: &Source,
+    key: &[ColumnId],
+    after: Height,
+    dir: &Path,
+) -> Result<Option<u64>> {
+    let (table, places) = (snapshot.table, &source.compared_places);
+    if !repeats::any_lacks_key(table, key, &source.lines)? {
+        return Ok(None);
+    }
+    let (mut unmatched, mut first) = (HashMap::new(), None);
+    let search = Search::new(places.clone(), places.clone(), None);
+    Overlap::find(snapshot, &source.lines, search, dir).await?.for_each(|meaning, Equals { stored, lines, .. }| {
+        let keyless = lines.iter().rfind(|line| repeats::row_with_key(table, key, line).is_none());
+        unmatched.extend(keyless.filter(|_| stored.len() < lines.len()).map(|line| (meaning, line.number)));
+        Ok(())
+    })?;
+    if !unmatched.is_empty() {
+        let visit = |row: Vec<Value>| {
+            first = first.iter().chain(unmatched.get(&meaning::of_row(table, places, &row))).min().copied();
+            Ok(())
+        };
+        snapshot.for_each_ended_row(ended_after(after), visit).await?;
+    }
+    Ok(first)
 }
 
 /// The lines with no key that would equal a row with none which the file lacks, but for the case, accents and
@@ -125,15 +220,14 @@ async fn respelt_lines(
     };
     let exact = places().filter(|&n| !kind(n).is_text() && !kind(n).is_time()).collect();
     let search = Search { has_margin: true, ..Search::new(exact, overlap::period_places(table, source), None) };
-    let is_null = |row: &[Value]| values_in(key, row).contains(&Value::Null);
     let mut respelt = Vec::new();
     Overlap::find(snapshot, lines, search, dir).await?.for_each(|_, Equals { stored, lines, .. }| {
         let mut free = HashMap::<_, Vec<_>>::new();
-        for row in stored.iter().filter(|row| is_null(row)) {
+        for row in stored.iter().filter(|row| is_null(key, row)) {
             free.entry(outline(row)).or_default().push(seconds(row));
         }
         let is_new = |line: &Line| !equal_lines.contains_key(&line.number);
-        for line in lines.iter().filter(|line| is_null(line.sound())).sorted_by_key(|line| is_new(line)) {
+        for line in lines.iter().filter(|line| is_null(key, line.sound())).sorted_by_key(|line| is_new(line)) {
             let Some(rows) = free.get_mut(&outline(line.sound())) else { continue };
             let own = seconds(line.sound());
             let fits = |row: &Vec<i64>| own.iter().zip(row).all(|(a, b)| a == b || a % 60 == 0 || b % 60 == 0);
@@ -145,4 +239,8 @@ async fn respelt_lines(
         Ok(())
     })?;
     Ok(respelt)
+}
+
+fn is_null(key: &[ColumnId], row: &[Value]) -> bool {
+    values_in(key, row).contains(&Value::Null)
 }

@@ -31,14 +31,6 @@ const TELLING_AMOUNTS: usize = 3;
 const TELLING_COPIES: usize = 5;
 const TELLING_DAYS: usize = 3;
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Lookalikes {
-    /// They are those rows, so pass over them
-    Same,
-    /// They are others, so store them
-    New,
-}
-
 /// The stored row that each line looks like, by the number of the line.
 pub type Matches = BTreeMap<u64, Vec<Value>>;
 
@@ -159,8 +151,18 @@ impl<'a> Leftovers<'a> {
             gaps = self.pair(Difference::Day, &lines, &rows, &mut all)?;
         }
         let amounts = HashSet::<_>::from_iter(all.values().map(|row| self.values(Difference::Texts, row)));
-        let covers_export = gaps * TWINS_PER_GAP <= twins && (twins > 0 || amounts.len() >= TELLING_AMOUNTS);
-        Ok(if covers_export { all } else { respelt })
+        let telling = twins + if amounts.len() >= TELLING_AMOUNTS { amounts.len() } else { 0 };
+        if telling == 0 || gaps * TWINS_PER_GAP > telling {
+            return Ok(respelt);
+        }
+        // The file covers a stored export, so its changed lines show how far the overlap goes, as its twins do.
+        for row in all.values() {
+            self.twins.entry(self.time(row, DAY)).and_modify(|twins| *twins += 1);
+        }
+        for difference in [Difference::Texts, Difference::Day] {
+            self.pair(difference, &lines, &rows, &mut all)?;
+        }
+        Ok(all)
     }
 
     /// Adds the lines and rows that have only this difference. Returns how many of the rows that it tried are left.
@@ -203,12 +205,14 @@ impl<'a> Leftovers<'a> {
         Ok(free.values().sum())
     }
 
-    /// Whether the file should have the row. An export may begin or end within a day, unless the overlap goes on from it.
+    /// Whether the file should have the row. An export may begin or end within a day, unless the overlap goes on from it
+    /// or has several of its lines.
     fn covers(&self, row: &[Value]) -> bool {
         let day = self.time(row, DAY);
         let (before, after) = (self.twins.range(..day).next_back(), self.twins.range(day..).find(|(it, _)| **it > day));
         match (before, after) {
             (Some((Some(_), _)), Some(_)) => true,
+            _ if day.is_some() && self.twins.get(&day) >= Some(&TWINS_PER_GAP) => true,
             (_, Some((_, &twins))) | (Some((_, &twins)), _) => twins > 0 && self.twins.contains_key(&day),
             (None, None) => false,
         }

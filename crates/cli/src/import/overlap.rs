@@ -7,7 +7,7 @@
 use super::{
     moves, repeats,
     scratch::{Run, Sorter, Spool},
-    snapshot::{Snapshot, holding_any, keys_per_query, values_in, written_after},
+    snapshot::{Snapshot, holding_any_if_few, values_in, written_after},
     source::{Line, Source},
 };
 use crate::reader::{
@@ -126,9 +126,7 @@ impl Overlap {
             };
             repeats::look_up_keys(snapshot, key, ended.end_run()?.items(), sort).await?;
             if let Some(id) = id.filter(|_| !gone.is_empty()) {
-                // The id may have no index of its own, so the table is read only once.
-                let are_few = gone.len() <= keys_per_query(&id);
-                let sought = if are_few { holding_any(&id, gone.keys().cloned()) } else { Condition::TRUE };
+                let sought = holding_any_if_few(&id, gone.keys().cloned());
                 let mut histories = HashMap::<_, Vec<_>>::new();
                 snapshot
                     .for_each_version(sought, |version| {

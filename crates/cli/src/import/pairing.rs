@@ -24,8 +24,9 @@ const THOROUGH_TRIES: usize = 64;
 const USUAL_GUESSES: usize = 192;
 const STYLES_MAX: usize = 8;
 
+/// What the user says of a line that may or may not be a stored row.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum LeadingZeros {
+pub enum Answer {
     /// It is that row, so pass over it
     Same,
     /// It is another, so store it
@@ -43,7 +44,7 @@ pub struct Matcher<'a> {
     pub table: &'a Table,
     pub source: &'a Source,
     pub identity: Identity<'a>,
-    pub zeros: Option<LeadingZeros>,
+    pub zeros: Option<Answer>,
     /// Those in which references were last found. They are tried first.
     styles: VecDeque<Style>,
     /// How many lines were sought in vain, and after how many the next is sought in all its spellings.
@@ -74,7 +75,7 @@ pub struct Twin {
 
 impl<'a> Matcher<'a> {
     /// `None` if the lines have no key, or one that has a single spelling.
-    pub fn new(table: &'a Table, source: &'a Source, zeros: Option<LeadingZeros>) -> Option<Self> {
+    pub fn new(table: &'a Table, source: &'a Source, zeros: Option<Answer>) -> Option<Self> {
         let has_text = |key: &&[ColumnId]| key.iter().any(|column| table.columns[column.index()].kind.is_text());
         let text_key = repeats::lookup_key(table, &source.filled_places).filter(has_text).map(Identity::TextKey);
         let identity = source.formula.as_ref().map(Identity::Made).or(text_key)?;
@@ -161,12 +162,12 @@ impl<'a> Matcher<'a> {
 
     /// Those that can pair a line with a row, in the order in which they are tried.
     fn likenesses(&self) -> impl Iterator<Item = Likeness> + use<> {
-        [Likeness::Same].into_iter().chain((self.zeros != Some(LeadingZeros::New)).then_some(Likeness::ButForZeros))
+        [Likeness::Same].into_iter().chain((self.zeros != Some(Answer::New)).then_some(Likeness::ButForZeros))
     }
 
     /// Whether keys with this likeness are one, whatever the other values are.
     fn is_sure(&self, likeness: Likeness) -> bool {
-        likeness == Likeness::Same || self.zeros == Some(LeadingZeros::Same)
+        likeness == Likeness::Same || self.zeros == Some(Answer::Same)
     }
 
     fn take_by_reference(

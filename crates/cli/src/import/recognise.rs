@@ -4,11 +4,12 @@ use super::{
     Import, READ_DIFFERENTLY,
     history::{History, Subject},
     migration::BatchV1,
+    pairing::Answer,
     progress::Progress,
     record::{self, Record, Stored},
     repeats, snapshot,
     source::{Input, Source},
-    split_day::{Cells, Edges, SplitDay},
+    split_day::{Cells, Edges},
 };
 use crate::reader::{
     Mapping,
@@ -61,7 +62,7 @@ impl Import<'_> {
         mapping.options.verbatim |= is_from_v1;
         let source = self.read(input, mapping)?;
 
-        let rows = fingerprint(&(source.digest, self.args.split_day == Some(SplitDay::New)));
+        let rows = fingerprint(&(source.digest, self.args.split_day == Some(Answer::New)));
         let _lock = record::lock(self.home, &hex::encode(fingerprint(&(destination, member, source.digest))))?;
         let history = History::read(self.home, destination)?;
         let sheet = source.sheets.first().cloned();

@@ -1,9 +1,10 @@
 //! How a run gets its plan, given what earlier runs and other imports have done.
 
 use super::{
-    Import, other_plan,
+    Import, keyless, other_plan,
     overlap::{Overlap, Search},
     overtaken::Overtaken,
+    pairing::Answer,
     plan::Plan,
     progress::Progress,
     record::{self, Record},
@@ -12,16 +13,25 @@ use super::{
     sender::Sender,
     snapshot::{Snapshot, holding_any, keys_per_query, values_in, written_after},
     source::{Line, Source},
-    split_day::{Cells, SplitDay},
+    split_day::Cells,
 };
 use crate::{
     reader::{self, meaning::fingerprint},
     show,
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use std::{collections::HashSet, fs::File};
 use troth_model::{Condition, Height};
+
+/// What a run has at hand while it makes its plan.
+#[derive(Clone, Copy)]
+pub struct Planning<'a> {
+    pub source: &'a Source,
+    pub remembered: &'a Cells,
+    pub sender: &'a Sender<'a>,
+    pub record: &'a Record,
+}
 
 impl Import<'_> {
     /// Imports that may spell the same lines differently take turns, since neither would see the other's unsent lines.
@@ -38,7 +48,7 @@ impl Import<'_> {
             return Ok(false);
         }
         // A new plan would take the lines of a split day for new ones once more.
-        let key = repeats::key_of_all(self.table, source)?.filter(|_| self.args.split_day != Some(SplitDay::New));
+        let key = repeats::key_of_all(self.table, source)?.filter(|_| self.args.split_day != Some(Answer::New));
         Ok(match (progress.ended_at(), &source.formula) {
             (Some(_), _) if progress.rejected() == 0 || progress.settled_by_v1.up_to > 0 => false,
             (Some(_), _) => (key.is_some() || progress.imported == 0) && !self.may_be_mended(source, progress).await?,
@@ -47,14 +57,8 @@ impl Import<'_> {
         })
     }
 
-    pub async fn start_over(
-        &self,
-        source: &Source,
-        progress: &mut Progress,
-        remembered: &Cells,
-        sender: &Sender<'_>,
-        record: &Record,
-    ) -> Result<Plan> {
+    pub async fn start_over(&self, planning: Planning<'_>, progress: &mut Progress) -> Result<Plan> {
+        let Planning { source, remembered, sender, record } = planning;
         let rejected = progress.ended_at().map(|_| progress.rejected());
         let began = progress.planned_at;
         let overtaken = match progress.signed() {
@@ -77,14 +81,8 @@ impl Import<'_> {
     }
 
     /// Makes the first plan, or that of the record again.
-    pub async fn go_on(
-        &self,
-        source: &Source,
-        progress: &mut Progress,
-        remembered: &Cells,
-        sender: &Sender<'_>,
-        record: &Record,
-    ) -> Result<(Plan, Overtaken)> {
+    pub async fn go_on(&self, planning: Planning<'_>, progress: &mut Progress) -> Result<(Plan, Overtaken)> {
+        let Planning { source, remembered, sender, record } = planning;
         let plan = self.plan(source, progress, remembered).await?.with_context(|| other_plan(record))?;
         let key = repeats::lookup_key(self.table, &source.filled_places);
         let Some(key) = key.filter(|_| progress.last_group > 0 && self.args.mapping.is_some()) else {
@@ -97,9 +95,17 @@ impl Import<'_> {
             overtaken = self.overtaken(source, &plan.lines, progress).await?;
         }
         let waiting = HashSet::<_>::from_iter(progress.waiting_lines());
-        let unsent =
-            plan.lines.items().filter_ok(|line| line.group > progress.last_group || waiting.contains(&line.number));
-        overtaken.add(repeats::stored(Snapshot::newest(self.light_client, self.table).await?, key, unsent).await?);
+        let is_unsent = |line: &Line| line.group > progress.last_group || waiting.contains(&line.number);
+        let snapshot = Snapshot::newest(self.light_client, self.table).await?;
+        overtaken.add(repeats::stored(snapshot, key, plan.lines.items().filter_ok(is_unsent)).await?);
+        let equal =
+            keyless::overtaken_lines(snapshot, source, &plan.lines, is_unsent, progress.planned_at, self.home).await?;
+        // Lines with keys show that the other import's file overlaps this one.
+        match (self.args.lookalikes, equal.iter().min()) {
+            (stated, _) if overtaken.count() > 0 || stated == Some(Answer::Same) => overtaken.add(equal),
+            (None, Some(&line)) => bail!("nothing more was imported: {}", keyless::question(line)),
+            _ => {}
+        }
         if overtaken.count() > 0 {
             self.note(&format!("Another import has meanwhile stored {}.", show::count(overtaken.count(), "line")));
         }

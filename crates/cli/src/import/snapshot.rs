@@ -192,6 +192,15 @@ pub fn holding_any(columns: &[ColumnId], keys: impl IntoIterator<Item = Vec<Valu
     Condition::Or(keys.into_iter().map(|key| Condition::And(columns.iter().zip(key).map(holds).collect())).collect())
 }
 
+/// The same, but all rows if one query cannot name so many keys. Columns with no index are thus read only once.
+pub fn holding_any_if_few(columns: &[ColumnId], keys: impl ExactSizeIterator<Item = Vec<Value>>) -> Condition {
+    if keys.len() <= keys_per_query(columns) { holding_any(columns, keys) } else { Condition::TRUE }
+}
+
+pub fn ended_after(height: Height) -> Condition {
+    Condition::Compare(ColumnId::UNTIL, Comparison::Greater, Version::end_of(height).0.into())
+}
+
 pub fn written_after(height: Height) -> Condition {
     Condition::Compare(ColumnId::SINCE, Comparison::Greater, Version::end_of(height).0.into())
 }

@@ -1,13 +1,14 @@
 //! Tells an export that overlaps an earlier one from one that goes on in the middle of its last day.
 //!
 //! Without a reference, a second gift of 25 in the evening's export looks like the first, which the morning's had. That
-//! can happen only on a file's first and last day, and not if the overlap goes on into the next one. There are two signs
+//! can happen on a file's first and last day, unless the overlap goes on into the next one. It can happen on any day if
+//! the exports interleave, as a card's statements do, which are cut by another date. There are two signs
 //! of it. The table may hold rows of that day which the file lacks. Or a cell that is not stored, such as the running
 //! balance, may differ from the one that this home remembers for the line.
 
 use super::{
     overlap::{self, Overlap},
-    pairing::{Matcher, Pairing},
+    pairing::{Answer, Matcher, Pairing},
     source::{Line, Source},
 };
 use crate::reader::{
@@ -23,14 +24,8 @@ use troth_model::{Table, Value};
 
 /// A record keeps no more of a file's cells than this.
 const CELLS_MAX: usize = 10_000;
-
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum SplitDay {
-    /// They are those rows, so pass over them
-    Same,
-    /// They are further entries, so store them
-    New,
-}
+/// Two exports with more lines in common than this do not merely interleave.
+const CHANCE_TWINS_MAX: usize = 100;
 
 /// Figures that were not stored, from the first and last days of files. Each is a line's meaning with a column's name,
 /// and then the value there.
@@ -39,7 +34,7 @@ pub type Cells = BTreeSet<(Fingerprint, Fingerprint)>;
 /// A line's first time. In a table without one, all the lines are of one day.
 type Day = Option<i64>;
 
-/// The first and the last day of a file.
+/// The days of a file that exports may split.
 pub struct Edges<'a> {
     table: &'a Table,
     source: &'a Source,
@@ -129,12 +124,14 @@ impl<'a> Edges<'a> {
 
     /// Fails if there is a sign that a day is split, and the user has not said what its lines are.
     pub fn rule(
-        &self,
+        &mut self,
         overlap: &Overlap,
         matcher: &mut Matcher,
         remembered: &Cells,
-        stated: Option<SplitDay>,
+        stated: Option<Answer>,
     ) -> Result<Ruling> {
+        let interleaved = self.interleaved_days(overlap, matcher)?;
+        self.edges.extend(interleaved.into_iter().map(|day| (day, None)));
         let tallies = self.tally(overlap, matcher, remembered)?;
         let (mut ruling, mut possible_days) = (Ruling::default(), BTreeSet::new());
         for (day, next) in &self.edges {
@@ -161,8 +158,8 @@ impl<'a> Edges<'a> {
                     "Line {line} is taken for an equal row that the table holds. If exports split its day, it may be a \
                      further one: import the whole day to be sure."
                 )),
-                (Some(SplitDay::New), Some(_)) => _ = ruling.new_days.insert(*day),
-                (Some(SplitDay::New), None) if is_possible => _ = possible_days.insert(*day),
+                (Some(Answer::New), Some(_)) => _ = ruling.new_days.insert(*day),
+                (Some(Answer::New), None) if is_possible => _ = possible_days.insert(*day),
                 _ => {}
             }
         }
@@ -179,6 +176,29 @@ impl<'a> Edges<'a> {
             let known = memories.filter(|&memory| memory == Memory::Agrees).count();
             pairing.pairs.iter_mut().filter(|(_, twin)| twin.is_some()).skip(known).for_each(|(_, twin)| *twin = None);
         }
+    }
+
+    /// The days with twins that lie among new lines, if the file lacks as many of the label's rows of its period as it has.
+    fn interleaved_days(&self, overlap: &Overlap, matcher: &mut Matcher) -> io::Result<Vec<Day>> {
+        let period = self.edges.keys().next().copied().flatten()..=self.edges.keys().next_back().copied().flatten();
+        let (mut twin_days, mut spare, mut new) = (Vec::new(), 0, None::<(Day, Day)>);
+        overlap.for_each(|_, equals| {
+            let day = self.day(equals.row());
+            if day.is_some() && period.contains(&day) && twin_days.len() <= CHANCE_TWINS_MAX {
+                let Pairing { pairs, spare_rows, .. } = matcher.pair(equals);
+                spare += spare_rows.len();
+                for (_, twin) in pairs {
+                    match twin {
+                        Some(_) => twin_days.push(day),
+                        None => new = Some(new.map_or((day, day), |(first, last)| (first.min(day), last.max(day)))),
+                    }
+                }
+            }
+            Ok(())
+        })?;
+        let new = new.filter(|_| twin_days.len() <= spare.min(CHANCE_TWINS_MAX) && spare > 1);
+        twin_days.retain(|&day| new.is_some_and(|(first, last)| first < day && day < last));
+        Ok(twin_days)
     }
 
     fn tally(&self, overlap: &Overlap, matcher: &mut Matcher, remembered: &Cells) -> io::Result<BTreeMap<Day, Tally>> {

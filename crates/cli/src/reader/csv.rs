@@ -86,14 +86,18 @@ impl<R: Read> Records<R> {
             let ends = text.split_once(['\r', '\n']).zip(text.rsplit_once(['\r', '\n']));
             let Some(((first, _), (_, last))) = ends.filter(|_| record.len() > 1) else { return false };
             let [first, last] = [first, last].map(|line| Vec::from_iter(line.split(char::from(self.separator))));
-            if first.len() != record.len() - field || last.len() != field + 1 {
-                return false;
+            let stand_alone = first[0].trim().is_empty() && last[last.len() - 1].trim().is_empty();
+            let widths = [field + first.len(), last.len() + record.len() - field - 1];
+            if widths != [record.len(); 2] {
+                // A row beside a ditto mark may also have stray separators, or lack its last.
+                let are_rows = widths.iter().all(|width| width + 1 >= record.len());
+                return stand_alone && are_rows && first.iter().chain(&last).any(|part| is_figure(part));
             }
             // An address may have just as many commas, but it has no bare figures where the row has them.
             let others = last[..field].iter().chain(&first).enumerate().filter(|&(n, _)| n != field);
             let figures = Vec::from_iter(others.map(|(n, text)| (is_figure(text), record.str(n).is_ok_and(is_figure))));
             let is_prose = first.iter().chain(&last).any(|part| part.starts_with(' '));
-            first[0].trim().is_empty() && last[field].trim().is_empty()
+            stand_alone
                 || !is_prose && figures.contains(&(true, true)) && figures.iter().all(|(inner, outer)| inner == outer)
         })
     }

@@ -122,7 +122,12 @@ impl Numbers {
         if let Ok(whole) = text.parse::<i64>() {
             return Ok(Decimal::from(i128::from(whole)).into());
         }
-        let Some(parts) = AMOUNT.captures(text) else { return self.parse_exponent(text).map(Amount::from) };
+        let Some(parts) = AMOUNT.captures(text) else {
+            // This is how a spreadsheet's Accounting format writes zero.
+            let beside_dash = text.strip_suffix('-').or(text.strip_prefix('-')).map(str::trim);
+            let is_zero = beside_dash.is_some_and(|rest| currency_in(rest) == Some(rest));
+            return if is_zero { Ok(Decimal::from(0).into()) } else { self.parse_exponent(text).map(Amount::from) };
+        };
         for currency in ["currency", "currency_after"].into_iter().filter_map(|name| parts.name(name)) {
             let first = self.currency.get_or_insert_with(|| currency.as_str().into());
             ensure!(

@@ -6,6 +6,8 @@ mod formats;
 mod merges;
 mod ods_drawings;
 mod ods_size;
+mod xls_formats;
+mod xlsb_formats;
 
 use super::{
     Options,
@@ -149,14 +151,14 @@ fn asks_to_be_computed(workbook_xml: impl io::BufRead) -> Result<bool> {
     }
 }
 
-fn open(file: File, is_xls: bool) -> Result<Sheets<Arc<File>>> {
+fn open(file: Arc<File>, is_xls: bool) -> Result<Sheets<Arc<File>>> {
     let unreadable = || anyhow!("this is no workbook that can be read; is it damaged, or protected by a password?");
     if !is_xls {
-        return calamine::open_workbook_auto_from_rs(Arc::new(file)).map_err(|_| unreadable());
+        return calamine::open_workbook_auto_from_rs(file).map_err(|_| unreadable());
     }
     let mut options = XlsOptions::default();
     options.max_cells = options.max_cells.min((FREE_CELLS + file.metadata()?.len()) as usize);
-    match Xls::new_with_options(Arc::new(file), options) {
+    match Xls::new_with_options(file, options) {
         Err(XlsError::CellLimitExceeded { max, .. }) => Err(too_many_cells(max as u64)),
         opened => opened.map(Sheets::Xls).map_err(|_| unreadable()),
     }
@@ -173,15 +175,19 @@ fn read_sheet(
     chosen: mpsc::Sender<Vec<String>>,
     mut send: impl FnMut(Record) -> ControlFlow<()>,
 ) -> Result<()> {
-    let mut workbook = Workbook { sheets: open(file, survey.is_xls)?, survey };
+    let file = Arc::new(file);
+    let mut workbook = Workbook { sheets: open(file.clone(), survey.is_xls)?, survey };
     let name = choose_sheet(&mut workbook, options.sheet.as_deref())?;
     let mut names = workbook.sheets.sheet_names();
+    let place = names.iter().position(|other| *other == name).expect("it was chosen from them");
     names.sort_by_key(|other| *other != name);
     drop(chosen.send(names));
     let Formats { currencies, marks, mut merges } = match &mut workbook.sheets {
         // The same damage stops the reading of the values, which names its line.
         Sheets::Xlsx(xlsx) => Formats::of_xlsx(xlsx, &name).unwrap_or_default(),
-        _ => workbook.survey.formats.remove(&name).unwrap_or_default(),
+        Sheets::Xlsb(_) => xlsb_formats::read(&file, &name).unwrap_or_default(),
+        Sheets::Xls(_) => xls_formats::read(&file, place).unwrap_or_default(),
+        Sheets::Ods(_) => workbook.survey.formats.remove(&name).unwrap_or_default(),
     };
     let (has_other_epoch, merged): (_, Result<_>) = match &mut workbook.sheets {
         Sheets::Xlsx(book) => (book.has_1904_epoch(), book.merge_cells_by_sheet_name(&name).map_err(Into::into)),

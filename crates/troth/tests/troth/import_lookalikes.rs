@@ -135,14 +135,24 @@ fn a_line_with_an_empty_key_is_noticed_without_its_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted row goes unnoticed")]
-fn a_finished_import_misses_a_deleted_row_with_an_empty_key() {
+fn a_finished_import_notices_a_deleted_row_with_an_empty_key() {
     let site = site("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE");
     map_id(&site, "id = 'Batch'");
-    let lines = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40";
-    expect_success(&import(&site, lines, &[]), &["2 rows imported"]);
-    site.sql("DELETE FROM entries WHERE id IS NULL").expect("committed");
-    assert!(import(&site, lines, &[]).stderr.contains("has since been deleted"), "the deleted row goes unnoticed");
+    let lines = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40\n02/03/2026,,,Tin,3\n02/03/2026,,,Box,8";
+    expect_success(&import(&site, lines, &[]), &["4 rows imported"]);
+    // The next file has two lines that differed from their rows when it was imported.
+    site.sql("UPDATE entries SET memo = 'Collection' WHERE memo = 'Tin'").expect("committed");
+    let next = lines.replace("Box", "BOX") + "\n03/03/2026,,,Raffle,9";
+    expect_success(&import(&site, &next, &["--lookalikes", "same"]), &["1 row imported"]);
+    expect_success(&import(&site, &next, &[]), &["by an earlier run"]);
+    site.sql("UPDATE entries SET amount = 90 WHERE memo = 'Raffle'").expect("committed");
+    import(&site, &next, &[]).expect_complaint(&["line 6 has since been deleted or changed"]);
+    site.sql("UPDATE entries SET amount = 9 WHERE memo = 'Raffle'").expect("committed");
+    expect_success(&import(&site, &next, &[]), &["by an earlier run"]);
+    site.sql("DELETE FROM entries WHERE memo = 'Cash'").expect("committed");
+    for lines in [lines, &next] {
+        import(&site, lines, &[]).expect_complaint(&["line 3 has since been deleted"]);
+    }
 }
 
 #[test]
@@ -184,15 +194,33 @@ fn a_moved_row_is_told_from_a_namesake_by_its_history() {
 }
 
 #[test]
-#[should_panic(expected = "the moved row is stored twice")]
 fn a_moved_row_is_found_once_the_mapping_names_its_new_fund() {
-    let site = site("id BIGINT, fund BIGINT, PRIMARY KEY (fund, id)");
-    map_id(&site, "id.make-id = 'bank'\nfund.value = 1");
-    expect_success(&import(&site, "01/03/2026,,,Ana,5", &[]), &[]);
-    site.sql("UPDATE entries SET fund = 2 WHERE fund = 1").expect("committed");
-    map_id(&site, "id.make-id = 'bank'\nfund.value = 2");
-    import(&site, "01/03/2026,,,Ana,5\n02/03/2026,,,Bo,7", &[]);
-    assert!(count(&site) <= 2, "the moved row is stored twice");
+    for key in ["fund, id", "id"] {
+        let site = site(&format!("id BIGINT, fund BIGINT, PRIMARY KEY ({key})"));
+        let gift = "01/03/2026,,,Ana,5";
+        map_id(&site, "id.make-id = 'bank'\nfund.value = 1");
+        expect_success(&import(&site, gift, &[]), &[]);
+        site.sql("UPDATE entries SET fund = 2 WHERE fund = 1").expect("committed");
+        map_id(&site, "id.make-id = 'cash'\nfund.value = 2");
+        expect_success(&import(&site, gift, &[]), &["1 row imported"]);
+        map_id(&site, "id.make-id = 'bank'\nfund.value = 2");
+        let next = format!("{gift}\n{gift}\n02/03/2026,,,Bo,7");
+        import(&site, &next, &[]).expect_complaint(&["line 2 looks like", "--lookalikes"]);
+        expect_success(&import(&site, &next, &["--lookalikes", "same"]), &["2 rows imported"]);
+        expect_success(&import(&site, &next, &[]), &["by an earlier run"]);
+        assert_eq!(count(&site), 4);
+    }
+}
+
+#[test]
+fn a_line_that_equals_an_updated_row_is_new_if_the_file_has_that_rows_own_line() {
+    let site = site("id BIGINT PRIMARY KEY");
+    map_id(&site, "id.make-id = 'bank'");
+    let first = "01/03/2026,,,Bo,7\n02/03/2026,,,Transfer,5";
+    expect_success(&import(&site, first, &[]), &[]);
+    site.sql("UPDATE entries SET memo = 'Ana' WHERE amount = 5").expect("committed");
+    // The row's own line is rejected, since the table has its key with other values.
+    import(&site, &format!("{first}\n02/03/2026,,,Ana,5"), &[]).expect_complaint(&["1 row imported; 1 bad line"]);
 }
 
 #[test]

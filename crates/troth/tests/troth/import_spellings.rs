@@ -103,6 +103,10 @@ fn gifts(padding: &str, numbers: impl Iterator<Item = u64>) -> String {
 
 /// Starts an import of padded gifts, and returns once its first transaction has committed. No other reaches the server.
 fn stall(site: &Site, options: &[&str]) -> Child {
+    stall_with(site, &gifts("  ", 0..LINES), options)
+}
+
+fn stall_with(site: &Site, lines: &str, options: &[&str]) -> Child {
     let (server, lost, first) = (url(site, 0), site.path("lost"), Mutex::new(None));
     let front = relay(move |request| {
         if request.target.contains("/v1/submit")
@@ -114,7 +118,7 @@ fn stall(site: &Site, options: &[&str]) -> Child {
         request.pass_to(&server)
     });
     let before = count(site);
-    site.write("a.csv", HEADER.to_owned() + &gifts("  ", 0..LINES));
+    site.write("a.csv", HEADER.to_owned() + lines);
     // This timeout bounds the life of the lost transactions, which a later run must wait out.
     let command = mapped("a.csv", "mapping").into_iter().map(|arg| if arg == "55" { "25" } else { arg });
     let command = Vec::from_iter(command.chain(["--server", &front]).chain(options.iter().copied()));
@@ -141,6 +145,20 @@ fn expect_overtaken_lines_to_be_stored_once(key: &str, rule: &str, options: &[&s
 #[test]
 fn an_import_that_goes_on_finds_the_text_keys_that_another_has_stored_meanwhile() {
     expect_overtaken_lines_to_be_stored_once("id TEXT PRIMARY KEY", BY_TEXT, &[]);
+}
+
+#[test]
+fn an_import_that_goes_on_finds_the_lines_with_empty_keys_that_another_has_stored_meanwhile() {
+    let site = site("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE");
+    map_id(&site, BY_TEXT);
+    let pair = |n| format!("{0:02}/03/2026,T{n},,Card,5\n{0:02}/03/2026,,,Cash,5\n", n / 100 + 1);
+    let mut first = stall_with(&site, &String::from_iter((0..LINES / 2).map(pair)), &[]);
+    first.kill().unwrap();
+    first.wait().unwrap();
+    let overlap = String::from_iter((LINES / 4..LINES / 2 - 5).map(pair));
+    expect_success(&import(&site, &overlap, &[]), &[]);
+    expect_success(&site.run(&mapped("a.csv", "mapping")), &["Resuming"]);
+    assert_eq!(count(&site), LINES);
 }
 
 #[test]
@@ -236,7 +254,8 @@ fn a_rejected_line_that_another_file_has_mended_is_not_stored_again() {
         assert_eq!(bad_lines(&import(&site, &mistaken, &[])), [2]);
         expect_success(&import(&site, ",,1,,5", &[]), &["1 row imported"]);
         site.sql(&format!("INSERT INTO funds VALUES ({fund})")).expect("committed");
-        import(&site, &mistaken, &[]).expect_complaint(&["not tried again"]);
+        let advice = if rule.contains("make-id") { "import the whole file" } else { "from a new file" };
+        import(&site, &mistaken, &[]).expect_complaint(&["not tried again", advice]);
     }
     // One line is missing, as before, but it is another.
     site.write("mapping", "columns = { made = 'Value', fund = 'Item' }");

@@ -40,6 +40,7 @@ mod halts;
 mod harness;
 mod hostile_member;
 mod import;
+mod import_corrections;
 mod import_ledgers;
 mod import_lookalikes;
 mod import_mappings;

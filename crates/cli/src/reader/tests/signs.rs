@@ -137,6 +137,22 @@ fn a_debit_that_only_its_format_marks_is_not_stored_as_a_credit() {
 }
 
 #[test]
+fn an_accountants_format_does_not_make_a_sound_amount_bad() {
+    let brackets = Format::new().set_num_format("[Red][<0](#,##0.00);#,##0.00");
+    expect(read(AMOUNT, "", book(&["n"], |sheet| sheet.write_with_format(1, 0, 25, &brackets))), &["25.00"]);
+    for zero in [" £-   ", "-   €", "CHF -"] {
+        expect(read(AMOUNT, "", format!("n\n{zero}\n")), &["0.00"]);
+    }
+    let row = |value: i32, shown: &str| {
+        ods_rows(1, &[(1, shown)]).replace(r#""string""#, &format!(r#""float" office:value="{value}""#))
+    };
+    let sheet = |first, second| ods(&[ods_rows(1, &[(1, "n")]) + &row(25, first) + &row(-7, second)]);
+    expect(read(AMOUNT, "", sheet("25.00", "7.00 CR")), &["25.00", "-7.00"]);
+    expect(read(AMOUNT, "", sheet("25.00 Dr", "7.00 Cr")), &["25.00", "-7.00"]);
+    expect(read(AMOUNT, "", sheet("25.00 Dr", "-7.00 Cr")), &["!shows DR", "!shows CR"]);
+}
+
+#[test]
 fn a_number_of_days_or_seconds_is_not_put_on_another_day() {
     let rows = ods_rows(1, &[(1, "n")]) + &ods_rows(1, &[(1, "44623")]);
     let of_1904 = format!(r#"<table:null-date table:date-value="1904-01-01"/>{rows}"#);
@@ -249,9 +265,32 @@ fn a_merged_cell_hides_no_total_or_continuation_and_repeats_no_key() {
 }
 
 #[test]
-#[should_panic(expected = "a line is swallowed")]
 fn ditto_marks_are_noticed_beside_a_stray_comma() {
-    let file = "id,memo,n,note\n1,\",600,cash, counted\n2,\",7,\n";
-    let rows = read("id INT PRIMARY KEY, memo TEXT, n INT, note TEXT", "", file);
-    assert!(rows.concat().contains("ditto marks"), "a line is swallowed");
+    let columns = "id INT PRIMARY KEY, memo TEXT, n INT, note TEXT";
+    let read = |lines: &str| read(columns, "", format!("id,memo,n,note\n{lines}\n"));
+    for lines in [
+        "1,\",600,cash, counted\n2,\",7,",
+        "1,\",600,cash, counted, banked\n2,\",7,x",
+        "1,\",600\n2,\",7,x",
+        "1,Gift,600,\"\n2,Fee, late,7,\"",
+    ] {
+        expect(read(lines), &["!ditto marks"]);
+    }
+    expect(read("1,\", London\nUK, \",7,"), &["1|, London\nUK, |7|"]);
+    expect(read("1,Gift,7,\"\n12,\""), &["1|Gift|7|\n12,"]);
+}
+
+/// SheetJS wrote these workbooks, and LibreOffice saved the first again.
+#[test]
+fn the_formats_of_xls_and_xlsb_cells_count_too() {
+    let books: [&[u8]; 3] =
+        [include_bytes!("formats.xls"), include_bytes!("formats-95.xls"), include_bytes!("formats.xlsb")];
+    for book in books {
+        let read = |options: &str| read(AMOUNT, &format!("{options}\ncolumns.n = 'n'"), book);
+        expect(read("sheet = 'Plain'"), &["25.00", "-3.50"]);
+        expect(read("sheet = 'Marks'"), &["500.00", "!shows DR", "!shows DR", "!shows it as negative"]);
+        expect(read("sheet = 'Marks'\ncr = 'positive'"), &["500.00", "-200.00", "-0.07", "!shows it as negative"]);
+        let mixed = read("sheet = 'Currencies'").concat();
+        assert!(mixed.contains("is shown in") && mixed.contains("KES"), "{mixed}");
+    }
 }

@@ -26,19 +26,44 @@ pub struct Formats {
 /// Runs of cells that stand below each other, by their column and first row. Each has the row after it, and what it shows.
 pub struct Runs<T>(BTreeMap<(u64, u64), (u64, T)>);
 
+/// What one format adds to a number.
+#[derive(Default, PartialEq)]
+pub struct Shown {
+    currency: Option<Arc<str>>,
+    mark: Option<Sign>,
+}
+
 impl Formats {
     pub fn of_xlsx(xlsx: &mut Xlsx<impl Read + Seek>, sheet: &str) -> Result<Self> {
         let (mut cells, mut this) = (xlsx.worksheet_cells_reader(sheet)?, Self::default());
         let formats = cells.styles().iter().map(|style| style.number_format.as_ref());
-        let by_style = Vec::from_iter(formats.map(|format| (format.and_then(currency_of), format.and_then(mark_of))));
-        if by_style.iter().any(|shown| *shown != (None, None)) {
+        let shown = |format: &NumberFormat| Shown::by(&format.format_code, format.format_id);
+        let by_style = Vec::from_iter(formats.map(|format| format.map(shown).unwrap_or_default()));
+        if by_style.iter().any(|shown| *shown != Shown::default()) {
             while let Some((row, column, style)) = cells.next_style_id()? {
-                let (rows, (currency, mark)) = (row.into()..u64::from(row) + 1, &by_style[style]);
-                currency.as_ref().inspect(|currency| this.currencies.add(rows.clone(), column.into(), currency));
-                mark.inspect(|mark| this.marks.add(rows, column.into(), mark));
+                this.add(row, column, &by_style[style]);
             }
         }
         Ok(this)
+    }
+
+    /// If only negative numbers have the mark `of_negatives`, the column's marks only show the signs that its values have.
+    pub fn forget_marks_of_signs(&mut self, column: u64, of_negatives: Sign) {
+        if self.marks.0.range((column, 0)..=(column, u64::MAX)).all(|(_, (_, mark))| *mark != of_negatives) {
+            self.marks.0.retain(|&(other, _), _| other != column);
+        }
+    }
+
+    pub fn add(&mut self, row: u32, column: u32, Shown { currency, mark }: &Shown) {
+        let rows = row.into()..u64::from(row) + 1;
+        currency.as_ref().inspect(|currency| self.currencies.add(rows.clone(), column.into(), currency));
+        mark.inspect(|mark| self.marks.add(rows, column.into(), mark));
+    }
+}
+
+impl Shown {
+    pub fn by(code: &str, id: Option<u32>) -> Self {
+        Self { currency: currency_of(code, id), mark: mark_of(code) }
     }
 }
 
@@ -73,8 +98,12 @@ pub fn mark_in(text: &str) -> Option<Sign> {
 }
 
 /// A format that marks negative numbers otherwise than positive ones only shows the sign that the value has.
-fn mark_of(format: &NumberFormat) -> Option<Sign> {
-    let seen = UNSEEN.replace_all(&format.format_code, "");
+fn mark_of(code: &str) -> Option<Sign> {
+    // A condition may put the section for negative numbers first.
+    if ["[<0]", "[<=0]", "[=0]", "[<-", "[<=-"].iter().any(|it| code.split(';').next().unwrap_or(code).contains(it)) {
+        return None;
+    }
+    let seen = UNSEEN.replace_all(code, "");
     let of_positive = seen.split(';').next()?.trim();
     if of_positive.starts_with(['-', '−']) || of_positive.starts_with('(') && of_positive.ends_with(')') {
         return Some(Sign::Minus);
@@ -83,14 +112,14 @@ fn mark_of(format: &NumberFormat) -> Option<Sign> {
     marks.next()?.filter(|&mark| marks.next().is_none_or(|of_negative| of_negative == Some(mark)))
 }
 
-fn currency_of(format: &NumberFormat) -> Option<Arc<str>> {
+fn currency_of(code: &str, id: Option<u32>) -> Option<Arc<str>> {
     /// Those below it are built in. They are written with a dollar, and show the currency of whoever opens the file.
     const FIRST_OWN_FORMAT: u32 = 164;
     static TAGGED: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\[\$([^-\]]+)").expect("the pattern is sound"));
-    if let Some(tag) = TAGGED.captures(&format.format_code) {
+    if let Some(tag) = TAGGED.captures(code) {
         return Some(tag[1].trim().into());
     }
-    let seen = UNSEEN.replace_all(&format.format_code, "");
-    let is_built_in = format.format_id.is_some_and(|id| id < FIRST_OWN_FORMAT);
+    let seen = UNSEEN.replace_all(code, "");
+    let is_built_in = id.is_some_and(|id| id < FIRST_OWN_FORMAT);
     number::currency_in(&seen).filter(|&currency| !is_built_in || currency != "$").map(Arc::from)
 }

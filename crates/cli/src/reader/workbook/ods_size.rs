@@ -9,7 +9,7 @@ use quick_xml::{
     Reader,
     events::{BytesStart, Event},
 };
-use std::{io::BufRead, sync::Arc};
+use std::{collections::BTreeMap, io::BufRead, sync::Arc};
 
 /// The library drops any further rows without an error, as it does columns beyond [`COLUMNS_MAX`].
 const ROWS_MAX: u64 = 1 << 20;
@@ -27,6 +27,8 @@ pub(super) fn check(content: impl BufRead, cells_max: u64) -> Result<Survey> {
     let (mut buffer, mut cell_buffer) = (Vec::new(), Vec::new());
     let (mut earlier_cells, mut text_bytes) = (0, 0u64);
     let (mut height, mut width) = (0, 0);
+    // For each column, the CR or DR that it shows in place of a minus.
+    let mut minus_marks = BTreeMap::new();
     let (mut row, mut column, mut row_repeats) = (0, 0, 1);
     loop {
         buffer.clear();
@@ -46,7 +48,7 @@ pub(super) fn check(content: impl BufRead, cells_max: u64) -> Result<Survey> {
             Event::Start(tag) if is_cell(tag.name().0) => {
                 let repeats = count(&tag, "table:number-columns-repeated")?;
                 column += repeats;
-                let Some((bytes, mark)) = read_cell(&mut xml, &tag, &mut cell_buffer)? else { continue };
+                let Some((bytes, mark, shows_minus)) = read_cell(&mut xml, &tag, &mut cell_buffer)? else { continue };
                 (height, width) = (row, width.max(column));
                 ensure!(
                     height <= ROWS_MAX && width <= COLUMNS_MAX as u64,
@@ -54,13 +56,17 @@ pub(super) fn check(content: impl BufRead, cells_max: u64) -> Result<Survey> {
                 );
                 ensure!(earlier_cells + height * width <= cells_max, too_many_cells(cells_max));
                 let currency = tag.try_get_attribute("office:currency")?.map(|currency| Arc::from(&*currency.value));
-                let mark = mark.filter(|_| matches!(tag.try_get_attribute("office:value"), Ok(Some(_))));
+                let is_negative = tag.try_get_attribute("office:value")?.map(|number| number.value.starts_with('-'));
                 let rows_spanned = count(&tag, "table:number-rows-spanned")?;
                 let formats = survey.formats.entry(sheet.clone()).or_default();
                 for n in column - repeats..column {
                     let rows = row.saturating_sub(row_repeats)..row;
                     currency.as_ref().inspect(|currency| formats.currencies.add(rows.clone(), n, currency));
-                    mark.inspect(|mark| formats.marks.add(rows, n, mark));
+                    match mark.zip(is_negative) {
+                        Some((mark, true)) if !shows_minus => _ = minus_marks.insert(n, mark),
+                        Some((mark, _)) => formats.marks.add(rows, n, &mark),
+                        None => {}
+                    }
                     formats.merges.add(row, row + rows_spanned - 1, n as usize);
                 }
                 text_bytes = text_bytes.saturating_add(bytes.saturating_mul(repeats * row_repeats));
@@ -71,6 +77,9 @@ pub(super) fn check(content: impl BufRead, cells_max: u64) -> Result<Survey> {
                 );
             }
             Event::End(tag) if tag.name().0 == "table:table" => {
+                for (column, mark) in std::mem::take(&mut minus_marks) {
+                    survey.formats.entry(sheet.clone()).or_default().forget_marks_of_signs(column, mark);
+                }
                 earlier_cells += height * width;
                 (height, width, row) = (0, 0, 0);
             }
@@ -80,13 +89,13 @@ pub(super) fn check(content: impl BufRead, cells_max: u64) -> Result<Survey> {
     }
 }
 
-/// Reads to the end of the cell that `start` opens. If it has a value, returns about how many bytes of text it holds, and
-/// any CR or DR that it shows.
+/// Reads to the end of the cell that `start` opens. If it has a value, returns about how many bytes of text it holds, any
+/// CR or DR that it shows, and whether it shows a minus or brackets.
 fn read_cell(
     xml: &mut Reader<impl BufRead>,
     start: &BytesStart,
     buffer: &mut Vec<u8>,
-) -> Result<Option<(u64, Option<Sign>)>> {
+) -> Result<Option<(u64, Option<Sign>, bool)>> {
     let (mut has_value, mut has_formula, mut bytes) = (false, false, 0);
     for attribute in start.attributes() {
         let attribute = attribute?;
@@ -97,7 +106,7 @@ fn read_cell(
             bytes += attribute.value.len() as u64;
         }
     }
-    let (bytes_of_tag, mut mark) = (bytes, None);
+    let (bytes_of_tag, mut mark, mut shows_minus) = (bytes, None, false);
     loop {
         buffer.clear();
         bytes += match xml.read_event_into(buffer)? {
@@ -108,6 +117,7 @@ fn read_cell(
                 // A comment comes before the cell's own text.
                 if !text.trim().is_empty() {
                     mark = mark_in(&text).filter(|_| text.matches(char::is_alphabetic).count() <= "GBP DR".len());
+                    shows_minus = text.contains(['-', '−', '(']);
                 }
                 text.len() as u64
             }
@@ -115,7 +125,7 @@ fn read_cell(
                 // The library would take it for an empty cell.
                 let is_uncomputed = has_formula && !has_value && bytes == bytes_of_tag;
                 ensure!(!is_uncomputed, "it has a formula that was never computed; save it again from a spreadsheet");
-                return Ok((has_value || has_formula).then_some((bytes, mark)));
+                return Ok((has_value || has_formula).then_some((bytes, mark, shows_minus)));
             }
             Event::Eof => bail!("it ends inside a cell"),
             _ => 1,

@@ -1,0 +1,90 @@
+//! Files that were corrected, reworded or cut by another date neither double a line nor lose one.
+
+use crate::{
+    harness::Site,
+    import_mappings::expect_success,
+    import_spellings::{import, map_id, site, site_of},
+    import_whole::count,
+};
+
+fn bank() -> Site {
+    let site = site_of("id BIGINT PRIMARY KEY, day TIMESTAMPTZ");
+    map_id(&site, "id.make-id = 'bank'");
+    site
+}
+
+/// Gifts of different amounts, at 01:00 and every five hours after it.
+fn gifts(days: u32, each_day: u32) -> String {
+    let line = |n| format!("{:02}/03/2026 {:02}:00,,,Donor {n},{}\n", n / each_day + 1, n % each_day * 5 + 1, 50 + n);
+    (0..days * each_day).map(line).collect()
+}
+
+#[track_caller]
+fn expect_lookalikes(site: &Site, stored: &str, changed: &str) {
+    expect_success(&import(site, stored, &[]), &[]);
+    import(site, changed, &[]).expect_complaint(&["looks like", "--lookalikes"]);
+    expect_success(&import(site, changed, &["--lookalikes", "same"]), &[]);
+    assert_eq!(count(site) as usize, stored.lines().count());
+}
+
+#[test]
+fn a_corrected_line_is_noticed_in_a_sheet_of_one_day() {
+    expect_lookalikes(&bank(), &gifts(1, 5), &gifts(1, 5).replace(",54", ",45"));
+}
+
+#[test]
+fn reworded_lines_are_noticed_on_the_first_and_last_days_and_beside_a_missing_one() {
+    let (site, stored) = (bank(), gifts(6, 3));
+    let changed = stored.replace("03/03/2026 06:00,,,Donor 7,57\n", "").replace("Donor", "FPI Donor");
+    expect_lookalikes(&site, &stored, &changed);
+}
+
+/// Returns how many of the `lines` are stored twice, if they are read first in UTC and then in New York.
+fn doubled_by_a_zone(lines: &str) -> usize {
+    let site = bank();
+    expect_success(&import(&site, lines, &[]), &[]);
+    let next = format!("{lines}09/03/2026 12:00,,,Ana,5");
+    expect_success(&import(&site, &next, &["--time-zone", "America/New_York", "--lookalikes", "same"]), &[]);
+    count(&site) as usize - next.lines().count()
+}
+
+#[test]
+fn lines_are_noticed_once_their_zone_is_given() {
+    assert_eq!(doubled_by_a_zone(gifts(7, 5).split_once('\n').unwrap().1), 0);
+}
+
+#[test]
+#[should_panic(expected = "a line is stored twice")]
+fn a_row_that_its_zone_puts_before_the_first_day_is_noticed() {
+    assert_eq!(doubled_by_a_zone(&gifts(7, 5)), 0, "a line is stored twice");
+}
+
+#[test]
+fn a_row_that_was_corrected_in_the_table_and_in_the_sheet_is_stored_once() {
+    let (site, right) = (bank(), gifts(3, 2));
+    expect_success(&import(&site, &right.replace("02/03/2026 01", "02/03/2025 01"), &[]), &[]);
+    site.sql("UPDATE entries SET day = '2026-03-02 01:00' WHERE memo = 'Donor 2'").expect("committed");
+    import(&site, &right, &[]).expect_complaint(&["line 4 looks like", "--lookalikes"]);
+    expect_success(&import(&site, &right, &["--lookalikes", "same"]), &["0 rows imported"]);
+}
+
+#[test]
+fn a_corrected_line_with_an_empty_key_is_noticed() {
+    for corrected in ["Cash,45", "Collection,40"] {
+        let site = site("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE");
+        map_id(&site, "id = 'Batch'");
+        let stored = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40\n03/03/2026,T2,,Card,7";
+        expect_lookalikes(&site, stored, &stored.replace("Cash,40", corrected));
+        expect_success(&import(&site, &format!("{stored}\n02/03/2026,,,{corrected}"), &[]), &["1 row imported"]);
+    }
+}
+
+#[test]
+fn an_equal_line_of_an_interleaved_statement_is_not_passed_over() {
+    let (site, fare) = (bank(), "14/03/2026,,,Bus,-3");
+    expect_success(&import(&site, &format!("13/03/2026,,,Books,-5\n{fare}\n14/03/2026,,,Tea,-4"), &[]), &[]);
+    let next = format!("13/03/2026,,,Hotel,-80\n{fare}\n17/03/2026,,,Food,-8");
+    import(&site, &next, &[]).expect_complaint(&["line 3", "--split-day"]);
+    expect_success(&import(&site, &next, &["--split-day", "new"]), &["3 rows imported"]);
+    expect_success(&import(&site, &next, &["--split-day", "new"]), &["by an earlier run"]);
+}
