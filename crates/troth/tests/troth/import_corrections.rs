@@ -4,7 +4,7 @@ use crate::{
     harness::Site,
     import_mappings::expect_success,
     import_spellings::{import, map_id, site, site_of},
-    import_whole::count,
+    import_whole::{bad_lines, count},
 };
 
 fn bank() -> Site {
@@ -87,4 +87,18 @@ fn an_equal_line_of_an_interleaved_statement_is_not_passed_over() {
     import(&site, &next, &[]).expect_complaint(&["line 3", "--split-day"]);
     expect_success(&import(&site, &next, &["--split-day", "new"]), &["3 rows imported"]);
     expect_success(&import(&site, &next, &["--split-day", "new"]), &["by an earlier run"]);
+}
+
+#[test]
+#[should_panic(expected = "the payment is not tried again")]
+fn a_rejected_payment_is_tried_again_after_another_accounts_gift() {
+    let site = site("id BIGINT PRIMARY KEY, fund BIGINT NOT NULL DEFAULT 1, FOR EACH (fund) CHECK (sum(amount) >= 0)");
+    let import_as = |label: &str, line: &str| {
+        map_id(&site, &format!("id.make-id = '{label}'"));
+        import(&site, line, &[])
+    };
+    let payment = "02/03/2026,,,Grant,-100";
+    assert_eq!(bad_lines(&import_as("bank", payment)), [2]);
+    expect_success(&import_as("cards", "01/03/2026,,,Gift,500"), &[]);
+    assert_eq!(import_as("bank", payment).code, 0, "the payment is not tried again");
 }

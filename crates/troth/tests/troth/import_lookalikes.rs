@@ -3,7 +3,7 @@
 use crate::{
     import_mappings::{expect_success, mapped},
     import_spellings::{import, map_id, site, site_of},
-    import_whole::count,
+    import_whole::{bad_lines, count},
 };
 
 #[test]
@@ -220,7 +220,8 @@ fn a_line_that_equals_an_updated_row_is_new_if_the_file_has_that_rows_own_line()
     expect_success(&import(&site, first, &[]), &[]);
     site.sql("UPDATE entries SET memo = 'Ana' WHERE amount = 5").expect("committed");
     // The row's own line is rejected, since the table has its key with other values.
-    import(&site, &format!("{first}\n02/03/2026,,,Ana,5"), &[]).expect_complaint(&["1 row imported; 1 bad line"]);
+    assert_eq!(bad_lines(&import(&site, &format!("{first}\n02/03/2026,,,Ana,5"), &[])), [3]);
+    assert_eq!(count(&site), 3);
 }
 
 #[test]
