@@ -56,6 +56,10 @@ impl Simulation {
     /// The same under another header, which makes every later header that the server computes a wrong one.
     pub fn take_altered_snapshot(&mut self, server: usize, peer: usize, alter: impl FnOnce(Header) -> Header) {
         let anchor = self.service(peer).states.anchor_for_validator().expect("the peer answers");
+        if anchor.header.height == Height(0) {
+            self.machines[server].disk.state = Arc::new(self.founded.first_state.after_power_loss(0));
+            return;
+        }
         let (epoch, first) = (self.wires.shared.epoch(anchor.header.epoch), self.trust.catalogue());
         let ending =
             self.service(peer).states.epochs.proof_ending(epoch.number()).filter(|proof| proof.header == anchor.header);

@@ -499,7 +499,6 @@ impl Storm<'_> {
         let offer = |peer: usize| {
             let service = self.simulation.running(peer)?;
             Some((service.states.anchor_for_validator().ok()?.header.height, peer))
-                .filter(|&(height, _)| height > Height(0))
         };
         let offers = Vec::from_iter((0..self.servers.len()).filter_map(offer));
         let is_due =
