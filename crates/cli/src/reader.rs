@@ -18,6 +18,7 @@ mod header_signs;
 mod id_formula;
 mod ids;
 mod input;
+mod joined;
 mod layout;
 mod line_list;
 mod mapping;
@@ -252,7 +253,9 @@ impl<'a> Rows<'a> {
             field.check_column(self.input.is_comma_separated()).with_context(|| format!("column {}", field.column.name))
         };
         self.layout.fields.iter().try_for_each(check)?;
+        self.ids.iter().try_for_each(|ids| ids.joined.check())?;
         if !self.options.verbatim {
+            self.layout.check_filters()?;
             self.input.check_encoding()?;
             self.currency_columns.check(&self.input.header, &self.layout, self.table, self.options)?;
         }
@@ -274,7 +277,8 @@ impl<'a> Rows<'a> {
         }
         notes.extend(self.quoted_empty_lines.note("Left out as empty rows, which --verbatim would store"));
         notes.extend(self.lines_of_totals.note("Left out as totals"));
-        notes.extend(self.repeated_lines.note("Left out, since an earlier line has the same reference and values"));
+        let same = if self.formula().is_some_and(IdFormula::has_reference) { "reference and values" } else { "values" };
+        notes.extend(self.repeated_lines.note(&format!("Left out, since an earlier line has the same {same}")));
         notes
     }
 
@@ -327,7 +331,7 @@ impl<'a> Rows<'a> {
             self.endings.check(&self.layout.fields, &self.record)?;
             self.identifying_texts.iter().try_for_each(|&source| number::check_unrounded(self.record.bytes(source)))?;
         }
-        if let Some(ids) = self.ids.as_mut().filter(|ids| ids.formula.has_reference())
+        if let Some(ids) = &mut self.ids
             && ids.is_repeat(
                 &self.record,
                 meaning::of_row(self.table, &self.read_places, &self.row),
@@ -349,8 +353,11 @@ impl<'a> Rows<'a> {
     fn is_wanted(&mut self) -> Result<bool> {
         // A footer that the mapping leaves out may have fewer fields than the header.
         let can_be_matched = self.record.flaw.is_none() && self.record.len() <= self.input.width;
-        if can_be_matched && self.layout.is_excepted(&self.record)? {
-            return Ok(false);
+        if can_be_matched {
+            self.layout.show_filters(&self.record);
+            if self.layout.is_excepted(&self.record)? {
+                return Ok(false);
+            }
         }
         self.check_shape()?;
         self.layout.admits(&self.record)

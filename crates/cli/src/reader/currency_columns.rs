@@ -21,6 +21,9 @@ static OF_ANOTHER_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?i)orig|local|foreign|fremd|presentment|source|target|exchange|fx|prefer")
         .expect("the pattern is sound")
 });
+/// These count for a plain amount only where no other column names its currency.
+static OF_A_SIDE_AMOUNT: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)merchant|fee").expect("the pattern is sound"));
 static AMOUNT: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)amount|value|gross|betrag|montant|importe").expect("the pattern is sound"));
 static CONVERTED: LazyLock<Regex> = LazyLock::new(|| {
@@ -101,9 +104,17 @@ impl CurrencyColumns {
                 && others.any(|it| AMOUNT.is_match(&it) && !CURRENCY.is_match(&it) && qualifiers(&it) == of_currency)
         };
         let filled = self.0.iter().filter(|column| !column.seen.is_empty() && !is_taken(&column.name));
+        // A bare `Currency` just after `Foreign amount` is that one's.
+        let follows_another = |column: &Candidate| {
+            let before = column.field.checked_sub(1).filter(|&before| before != source).map(|n| name(header, n));
+            qualifiers(&column.name).is_empty()
+                && before.is_some_and(|it| AMOUNT.is_match(&it) && OF_ANOTHER_AMOUNT.is_match(&it) && !shares_word(&it))
+        };
         filled
-            .filter(|column| shares_word(&column.name) || !OF_ANOTHER_AMOUNT.is_match(&column.name))
-            .min_by_key(|column| (!shares_word(&column.name), words(&column.name).count(), column.seen.len() < 2))
+            .filter(|it| shares_word(&it.name) || !(OF_ANOTHER_AMOUNT.is_match(&it.name) || follows_another(it)))
+            .min_by_key(|Candidate { name, seen, .. }| {
+                (!shares_word(name), OF_A_SIDE_AMOUNT.is_match(name), words(name).count(), seen.len() < 2)
+            })
     }
 }
 

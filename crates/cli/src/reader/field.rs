@@ -21,6 +21,8 @@ pub struct Field<'a> {
     pub column: &'a Column,
     /// The record's fields for the rule's `from`, and then for its `minus`.
     pub sources: Vec<usize>,
+    /// Even a quoted blank is NULL, since only one row could have it as its key.
+    pub takes_blank_for_null: bool,
     compact_times: CompactTimes,
     doubts: Doubts,
     half_converted: HalfConverted,
@@ -54,6 +56,7 @@ impl<'a> Field<'a> {
             place,
             column,
             sources,
+            takes_blank_for_null: false,
             compact_times: CompactTimes::default(),
             doubts: Doubts::default(),
             half_converted: HalfConverted::default(),
@@ -229,6 +232,7 @@ impl<'a> Field<'a> {
         let is_empty_value = || {
             self.column.kind.parse_literal(&joined).is_some()
                 && self.fallback.is_none()
+                && !self.takes_blank_for_null
                 && self.sources.iter().any(|&source| record.form(source) != Form::Nothing)
         };
         let is_blank = if self.options.verbatim { joined.is_empty() } else { joined.trim().is_empty() };

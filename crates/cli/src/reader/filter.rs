@@ -4,13 +4,19 @@ use super::{
     Options,
     field::Field,
     mapping::Choices,
+    meaning,
     number::{Amount, Numbers, code_of},
     options::{CreditSign, Dates, DecimalMark},
     record::{Form, Record, is_alike},
     time,
 };
 use anyhow::{Context, Result, bail};
+use regex::Regex;
+use std::sync::LazyLock;
 use troth_model::{Decimal, Type, Value};
+
+/// Two codes of this many digits are not meant to differ only by their leading zeros, as 7 and 007 may be.
+const LONG_CODE_DIGITS: usize = 5;
 
 pub struct Filter<'a> {
     pub name: &'a str,
@@ -23,6 +29,10 @@ pub struct Filter<'a> {
     amount_fields: Vec<usize>,
     /// First by the file's options, and then by the others that it could have had.
     readings: Vec<Reading>,
+    /// The first line whose field is only what a spreadsheet leaves of a choice, and that choice.
+    near_miss: Option<(u64, &'a str)>,
+    /// Some field has zeros that a spreadsheet would have dropped.
+    keeps_zeros: bool,
 }
 
 /// What the choices mean under some options.
@@ -36,7 +46,17 @@ struct Reading {
 
 impl<'a> Filter<'a> {
     pub fn new(name: &'a str, field: usize, choices: &'a Choices) -> Self {
-        Self { name, field, choices, is_amount: false, is_time: false, amount_fields: Vec::new(), readings: Vec::new() }
+        Self {
+            name,
+            field,
+            choices,
+            is_amount: false,
+            is_time: false,
+            amount_fields: Vec::new(),
+            readings: Vec::new(),
+            near_miss: None,
+            keeps_zeros: false,
+        }
     }
 
     /// Reads the choices, once it is known which `fields` are stored.
@@ -74,11 +94,35 @@ impl<'a> Filter<'a> {
         }
     }
 
+    pub fn see(&mut self, record: &Record) {
+        let found = record.str(self.field).unwrap_or_default().trim();
+        if self.keeps_zeros || Decimal::parse(found).is_none() {
+            return;
+        }
+        self.keeps_zeros = meaning::of_text(found) != found;
+        if let Some(choice) = self.choices.quoted.iter().find(|choice| meaning::of_text(choice) == found)
+            && matches!(self.matches(record), Ok(false))
+        {
+            self.near_miss.get_or_insert((record.line, choice));
+        }
+    }
+
+    /// Call it after the last record.
+    pub fn check_column(&self) -> Result<()> {
+        let Some((line, choice)) = self.near_miss.filter(|_| !self.keeps_zeros) else { return Ok(()) };
+        bail!(
+            "column {}: {:?} on line {line} may be the mapping's {choice:?}, if a spreadsheet has dropped its zeros; \
+             name both in the mapping if they are the same, or else take {choice:?} out of it",
+            self.name,
+            meaning::of_text(choice)
+        )
+    }
+
     /// It fails if the answer depends on an option that was not given.
     pub fn matches(&self, record: &Record) -> Result<bool> {
         let in_column = || format!("column {}", self.name);
         let found = record.str(self.field).with_context(in_column)?.trim();
-        if self.choices.quoted.iter().any(|text| is_alike(text, found)) {
+        if self.choices.quoted.iter().any(|text| is_alike(text, found) || is_same_whole_number(text, found)) {
             return Ok(true);
         }
         let (stated, others) = self.readings.split_first().expect("the filter is bound");
@@ -119,7 +163,7 @@ impl<'a> Filter<'a> {
 
     fn has_amount(&self, reading: &Reading, record: &Record, found: &Amount) -> bool {
         let is_amount = self.is_amount || record.form(self.field) == Form::Number;
-        let is_code = matches!(record.bytes(self.field), [b'0', b'0'..=b'9', ..]);
+        let is_code = has_leading_zero(record.bytes(self.field));
         reading.amounts.iter().filter(|(_, is_quoted)| is_amount || !(*is_quoted || is_code)).any(|(wanted, _)| {
             let currencies = wanted.currency.as_deref().zip(found.currency.as_deref());
             wanted.number.compare(found.number).is_eq()
@@ -133,4 +177,20 @@ impl<'a> Filter<'a> {
             && (reading.times.iter())
                 .any(|(kind, wanted)| time::parse(found, kind, &reading.options).is_ok_and(|time| time == *wanted))
     }
+}
+
+/// Whether they are one whole number under any options, as `0.00` and `0` are, or one long code.
+fn is_same_whole_number(one: &str, other: &str) -> bool {
+    static WHOLE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^[-+]?(?:[0-9]+(?:\.00)?|[0-9]{1,3}(?:,[0-9]{3})+\.00)$").expect("the pattern is sound")
+    });
+    let bare = |text: &str| {
+        let bare = WHOLE.is_match(text).then(|| meaning::of_text(&text.replace(',', "")))?;
+        (bare.len() >= LONG_CODE_DIGITS || !has_leading_zero(text.as_bytes())).then_some(bare)
+    };
+    bare(one).is_some_and(|number| bare(other) == Some(number))
+}
+
+fn has_leading_zero(text: &[u8]) -> bool {
+    matches!(text, [b'0', b'0'..=b'9', ..])
 }

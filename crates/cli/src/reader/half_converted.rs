@@ -18,6 +18,9 @@ pub struct HalfConverted {
     swappable_date: Option<u64>,
     /// Some date would not be as it is, had a spreadsheet converted all that it could.
     has_counterexample: bool,
+    /// How many dates are text, and how many are cells after the 12th, which someone may have typed afterwards.
+    text_dates: u64,
+    typed_dates: u64,
     /// The days of the column as it is, and with the cells' days and months swapped.
     days: [BTreeSet<Date>; 2],
     /// The first line and the count of the texts with a decimal comma, and of the cells that could have been thousands.
@@ -39,7 +42,9 @@ impl HalfConverted {
                 self.swappable_date = self.swappable_date.or((swapped != date).then_some(line));
                 swapped
             }
+            (Form::Time, Err(_)) => return self.typed_dates += 1,
             (Form::Text, Err(_)) if YEAR_LAST.is_match(text) => {
+                self.text_dates += 1;
                 self.text_date.get_or_insert(line);
                 date
             }
@@ -77,10 +82,11 @@ impl HalfConverted {
     /// Call it after the last field.
     pub fn check(&self) -> Result<()> {
         if let (Some(cell), Some(text), false) = (self.swappable_date, self.text_date, self.has_counterexample)
+            && 3 * self.typed_dates <= self.text_dates
             && !self.swapping_scatters()
         {
             bail!(
-                "every date after the 12th is text, as on line {text}, and no other is, so a spreadsheet may have \
+                "only dates after the 12th are text, as on line {text}, so a spreadsheet may have \
                  swapped the day and the month on line {cell}; {MEND}"
             );
         }

@@ -3,6 +3,7 @@
 use super::{
     IdFormula,
     counters::Counters,
+    joined::{self, Joined},
     layout::Layout,
     meaning::{self, Fingerprint, fingerprint},
     options::Action,
@@ -17,6 +18,7 @@ pub struct Ids {
     pub formula: IdFormula,
     /// That of the last id.
     pub origin: Origin,
+    pub joined: Joined,
     /// The fields that hold a line's reference.
     sources: Vec<usize>,
     /// The fields that are not stored, each with its name.
@@ -42,7 +44,15 @@ impl Ids {
         let unstored =
             (0..header.len()).filter(|n| !layout.stores(*n) && !sources.contains(n)).map(|n| (n, name(n))).collect();
         let occurrences = Counters::new(dir, 1 << 16).context("cannot make a scratch file")?;
-        Ok(Self { formula, origin: Origin::default(), sources, unstored, occurrences, count: 0 })
+        Ok(Self {
+            formula,
+            origin: Origin::default(),
+            joined: Joined::default(),
+            sources,
+            unstored,
+            occurrences,
+            count: 0,
+        })
     }
 
     /// Refuses a record that has nothing to identify it. Its id would be that of any such line in another file.
@@ -55,13 +65,23 @@ impl Ids {
         Ok(())
     }
 
-    /// Whether the line is to be left out because an earlier one has its reference and its `values`, as where overlapping
+    /// Whether the line is to be left out because an earlier one has its `values` and any reference, as where overlapping
     /// exports were joined.
     pub fn is_repeat(&mut self, record: &Record, values: Fingerprint, action: Option<Action>) -> Result<bool> {
         if action == Some(Action::Keep) {
             return Ok(false);
         }
         let text = |field| String::from_utf8_lossy(record.bytes(field));
+        if !self.formula.has_reference() {
+            if action.is_some() {
+                return Ok(joined::recurs(&mut self.occurrences, record.part, values)?);
+            }
+            let figures = self.unstored.iter().filter(|&&(n, _)| record.bytes(n).iter().any(u8::is_ascii_digit));
+            let figures = fingerprint(&Vec::from_iter(figures.map(|&(n, _)| meaning::of_cell(&text(n)))));
+            let recurs = joined::recurs(&mut self.occurrences, record.part, fingerprint(&(values, figures)))?;
+            self.joined.see(joined::Line { number: record.line, values, figures, recurs });
+            return Ok(false);
+        }
         let reference = Vec::from_iter(self.sources.iter().map(|&n| meaning::tidy(&text(n))));
         let line = fingerprint(&(&reference, values));
         let cells = Vec::from_iter(self.unstored.iter().map(|&(n, _)| meaning::of_cell(&text(n))));

@@ -90,6 +90,10 @@ impl<'a> Layout<'a> {
         for filter in layout.only.iter_mut().chain(&mut layout.except).chain(&mut layout.require) {
             filter.bind(&layout.fields, &mapping.options, input.has_decimal_points());
         }
+        let quotes_say_nothing = !mapping.options.verbatim && (header.has_quotes || !mapping.columns.is_empty());
+        for field in &mut layout.fields {
+            field.takes_blank_for_null = quotes_say_nothing && is_optional_key(field, table);
+        }
         header_signs::check(&names.0, &input.first_rows, &layout, table, mapping)?;
         match unfilled.iter().find(|column| !column.nullable && column.default == Value::Null) {
             None => Ok(layout),
@@ -116,6 +120,16 @@ impl<'a> Layout<'a> {
             false => column.nullable,
         };
         self.fields.iter().all(fits) && (0..record.len()).all(|source| self.stores(source) || !is_quoted(source))
+    }
+
+    pub fn show_filters(&mut self, record: &Record) {
+        let filters = self.only.iter_mut().chain(&mut self.except);
+        filters.filter(|filter| filter.field < record.len()).for_each(|filter| filter.see(record));
+    }
+
+    /// Call it after the last record.
+    pub fn check_filters(&self) -> Result<()> {
+        self.only.iter().chain(&self.except).try_for_each(Filter::check_column)
     }
 
     /// It fails if that depends on a field that cannot be read.
@@ -176,8 +190,7 @@ impl<'a> Layout<'a> {
 
     /// Whether the field alone fills a `UNIQUE` column that may be NULL, so that its value can hold for one row only.
     pub fn is_optional_key(&self, source: usize, table: &Table) -> bool {
-        let mut fields = self.fields.iter().filter(|field| field.sources == [source] && field.column.nullable);
-        fields.any(|field| keys(table).any(|key| key == [column_at(field.place)]))
+        self.fields.iter().any(|field| field.sources == [source] && is_optional_key(field, table))
     }
 
     /// An amount that spans several rows may be that of each, or their total.
@@ -238,6 +251,10 @@ impl<'a> Layout<'a> {
     pub fn stores(&self, source: usize) -> bool {
         self.fields.iter().any(|field| field.sources.contains(&source))
     }
+}
+
+fn is_optional_key(field: &Field, table: &Table) -> bool {
+    field.column.nullable && keys(table).any(|key| key == [column_at(field.place)])
 }
 
 /// Whether a column of the file with an unknown name may be this `column`, to judge by its first values.

@@ -57,8 +57,8 @@ pub struct Options {
     /// What to do with a line that looks like a row of totals [default: refuse it]
     #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
     pub totals: Option<Action>,
-    /// What to do with a line that has the reference and the values of an earlier one
-    /// [default: refuse it, but skip an exact copy below a repeated header]
+    /// What to do with a line that repeats an earlier one, with its reference or below a repeated header
+    /// [default: refuse it, but skip an exact copy with a reference below a repeated header]
     #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
     pub repeats: Option<Action>,
     // With this, a file is read as PostgreSQL's COPY reads it. It is off because banks' and spreadsheets' files have titles,

@@ -1,5 +1,6 @@
 mod cells;
 mod lines;
+mod resaved;
 mod signs;
 mod values;
 

@@ -5,7 +5,7 @@ use rust_xlsxwriter::{ExcelDateTime, Format, Workbook, Worksheet, XlsxError};
 
 const AMOUNT: &str = "n NUMERIC(9, 2) PRIMARY KEY";
 
-fn book(header: &[&str], fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>) -> Vec<u8> {
+pub(super) fn book(header: &[&str], fill: impl FnOnce(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>) -> Vec<u8> {
     let mut workbook = Workbook::new();
     fill(workbook.add_worksheet().write_row(0, 0, header.iter().copied()).unwrap()).unwrap();
     workbook.save_to_buffer().unwrap()
