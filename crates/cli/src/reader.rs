@@ -45,6 +45,7 @@ pub use time::local_seconds;
 use anyhow::{Context, Result, anyhow, ensure};
 use currency_columns::CurrencyColumns;
 use field::Field;
+use header_signs::ZoneWitnesses;
 use ids::Ids;
 use input::Input;
 use layout::Layout;
@@ -61,7 +62,7 @@ pub struct Rows<'a> {
     layout: Layout<'a>,
     ids: Option<Ids>,
     table: &'a Table,
-    options: &'a Options,
+    mapping: &'a Mapping,
     record: Record,
     /// The record after it, and whether there is one.
     next: (Record, Result<bool>),
@@ -75,6 +76,7 @@ pub struct Rows<'a> {
     tally: Tally<'a>,
     endings: Endings,
     currency_columns: CurrencyColumns,
+    zone_witnesses: ZoneWitnesses,
     /// The file has the table's own columns, and its writer does not quote everything, so quotes around a blank are meant.
     may_have_blank_rows: bool,
     quoted_empty_lines: LineList,
@@ -143,13 +145,14 @@ impl<'a> Rows<'a> {
             tally: Tally::new(table, &layout),
             endings: Endings::new(&layout.fields, input.width),
             currency_columns: CurrencyColumns::new(&input.header),
+            zone_witnesses: ZoneWitnesses::new(&layout::names_in(&input.header)),
             may_have_blank_rows: mapping.columns.is_empty() && !input.header.has_quotes,
             quoted_empty_lines: LineList::default(),
             input,
             layout,
             ids,
             table,
-            options,
+            mapping,
             record: Record::default(),
             next: (Record::default(), Ok(false)),
             row,
@@ -254,10 +257,12 @@ impl<'a> Rows<'a> {
         };
         self.layout.fields.iter().try_for_each(check)?;
         self.ids.iter().try_for_each(|ids| ids.joined.check())?;
-        if !self.options.verbatim {
+        if !self.mapping.options.verbatim {
+            let names = layout::names_in(&self.input.header);
+            header_signs::check(&names, &self.zone_witnesses.rows, &self.layout, self.table, self.mapping)?;
             self.layout.check_filters()?;
             self.input.check_encoding()?;
-            self.currency_columns.check(&self.input.header, &self.layout, self.table, self.options)?;
+            self.currency_columns.check(&self.input.header, &self.layout, self.table, &self.mapping.options)?;
         }
         if self.totals_action() == Some(Action::Keep) { Ok(()) } else { self.tally.check_ends() }
     }
@@ -327,7 +332,7 @@ impl<'a> Rows<'a> {
         }
         read?;
         self.layout.check_merged(&self.record, self.table)?;
-        if !self.options.verbatim {
+        if !self.mapping.options.verbatim {
             self.endings.check(&self.layout.fields, &self.record)?;
             self.identifying_texts.iter().try_for_each(|&source| number::check_unrounded(self.record.bytes(source)))?;
         }
@@ -335,7 +340,7 @@ impl<'a> Rows<'a> {
             && ids.is_repeat(
                 &self.record,
                 meaning::of_row(self.table, &self.read_places, &self.row),
-                self.options.repeats,
+                self.mapping.options.repeats,
             )?
         {
             self.tally.pass_over(&self.layout.fields, &self.record);
@@ -346,7 +351,7 @@ impl<'a> Rows<'a> {
     }
 
     fn totals_action(&self) -> Option<Action> {
-        self.options.totals.or(self.options.verbatim.then_some(Action::Keep))
+        self.mapping.options.totals.or(self.mapping.options.verbatim.then_some(Action::Keep))
     }
 
     /// Whether the mapping's filters admit the record.
@@ -379,6 +384,7 @@ impl<'a> Rows<'a> {
         self.tally.add(&self.layout.fields, &self.record);
         self.endings.see(&self.layout.fields, &self.record);
         self.currency_columns.see(&self.record);
+        self.zone_witnesses.see(&self.layout.fields, &self.record);
         self.flaw = None;
         Ok(())
     }

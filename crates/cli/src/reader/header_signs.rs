@@ -41,6 +41,33 @@ static OFFSET: LazyLock<Regex> =
 static NO_ZONE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)et[\W_]heure|^est\.").expect("the pattern is sound"));
 
+/// The rows of a whole file that bear on its zone. Its first rows may all be of the winter, when London keeps UTC.
+pub struct ZoneWitnesses {
+    /// The fields whose names speak of zones.
+    sources: Vec<usize>,
+    has_clock: bool,
+    pub rows: Vec<Record>,
+}
+
+impl ZoneWitnesses {
+    const ROWS_MAX: usize = 100;
+
+    pub fn new(names: &[String]) -> Self {
+        let sources = (0..names.len()).filter(|&source| WORD_FOR_ZONE.is_match(&names[source])).collect();
+        Self { sources, has_clock: false, rows: Vec::new() }
+    }
+
+    /// Keeps the first row with a time of day, and the first with each zone.
+    pub fn see(&mut self, fields: &[Field], row: &Record) {
+        let is_first_clock = !self.has_clock && fields.iter().any(|field| field.has_clock_without_zone(row));
+        let is_new = |&source: &usize| self.rows.iter().all(|kept| kept.bytes(source) != row.bytes(source));
+        if is_first_clock || self.rows.len() < Self::ROWS_MAX && self.sources.iter().any(is_new) {
+            self.has_clock |= is_first_clock;
+            self.rows.push(row.clone());
+        }
+    }
+}
+
 pub fn check(names: &[String], first_rows: &[Record], layout: &Layout, table: &Table, mapping: &Mapping) -> Result<()> {
     if mapping.options.verbatim {
         return Ok(());

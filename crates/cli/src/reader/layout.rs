@@ -38,7 +38,7 @@ impl<'a> Layout<'a> {
         let header = &input.header;
         ensure!(!header.text.contains(&0), "this is not UTF-8; if it is UTF-16, give --encoding utf-16le");
         header.check()?;
-        let names = Names((0..header.len()).map(|n| String::from_utf8_lossy(header.bytes(n)).trim().into()).collect());
+        let names = Names(names_in(header));
         let is_skipped = |name: &str| mapping.options.skip_column.iter().any(|skipped| is_alike(skipped, name));
         let mut layout = Self {
             fields: Vec::new(),
@@ -251,6 +251,10 @@ impl<'a> Layout<'a> {
     pub fn stores(&self, source: usize) -> bool {
         self.fields.iter().any(|field| field.sources.contains(&source))
     }
+}
+
+pub fn names_in(header: &Record) -> Vec<String> {
+    (0..header.len()).map(|n| String::from_utf8_lossy(header.bytes(n)).trim().into()).collect()
 }
 
 fn is_optional_key(field: &Field, table: &Table) -> bool {

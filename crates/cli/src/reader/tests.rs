@@ -1,3 +1,4 @@
+mod cashbooks;
 mod cells;
 mod lines;
 mod resaved;

@@ -10,10 +10,12 @@ mod words;
 use super::{field::Field, is_identifier, keys, layout::Layout, options::Action, place, record::Record};
 use anyhow::{Result, bail};
 use regex::bytes::Regex;
-use std::collections::HashSet;
+use std::{array, collections::HashSet};
 use sums::{Figures, Sums, figures, figures_of, net_amount};
 use troth_model::Table;
-use words::{ACCOUNTS_BALANCE, BALANCE, BALANCE_OR_PAYMENT, LABEL, NO_PAYMENT, PAYEE, REMARK, WEAK_WORD, WORD};
+use words::{
+    ACCOUNTS_BALANCE, BALANCE, BALANCE_OR_PAYMENT, FEE, GROUPS_TOTAL, LABEL, NO_PAYMENT, PAYEE, REMARK, WEAK_WORD, WORD,
+};
 
 const EITHER: &str = "may be data or a row of totals; give --totals keep, and leave out any rows of totals by [except] \
     in a --mapping";
@@ -40,9 +42,11 @@ pub struct Tally<'a> {
     references: Vec<Vec<usize>>,
     /// Those of their fields that the record shares with the one above, and with the one below, as an account's number.
     shared: [Vec<usize>; 2],
-    /// Of the rows, and of all the lines. A file's totals may count the lines that the mapping leaves out.
-    whole: [Sums; 2],
-    /// The same since the last row of totals or repeated header.
+    /// Of the rows, of all the lines, and of the rows and an opening balance. A file's totals may count any of these.
+    whole: [Sums; 3],
+    /// Some row has money both coming in and going out, as a gift with its fee has.
+    has_two_sided_row: bool,
+    /// The first two of those sums since the last row of totals or repeated header.
     section: [Sums; 2],
     /// That of the last row. See [`Record::part`].
     part: Option<u64>,
@@ -63,15 +67,16 @@ impl<'a> Tally<'a> {
             let in_key = fields.iter().filter(|field| key.iter().any(|&column| place(column) == field.place));
             in_key.flat_map(|field| field.sources.clone()).collect()
         });
-        let sums = [(); 2].map(|()| Sums::new(amounts.len()));
+        let no_sums = |_| Sums::new(amounts.len());
         Self {
             table,
+            whole: array::from_fn(no_sums),
+            has_two_sided_row: false,
+            section: array::from_fn(no_sums),
             amounts,
             always_filled,
             references: unique.chain([id_sources.clone()]).collect(),
             shared: Default::default(),
-            whole: sums.clone(),
-            section: sums,
             part: None,
             doubtful_end: None,
             earlier_doubtful_end: None,
@@ -99,6 +104,7 @@ impl<'a> Tally<'a> {
         if self.usual_amounts.len() < USUAL_AMOUNTS_MAX {
             self.usual_amounts.extend(self.amounts.iter().map(|&n| net_amount(&fields[n])));
         }
+        self.has_two_sided_row |= self.amounts.iter().any(|&n| fields[n].sides().iter().all(|side| side.digits != 0));
         for sums in self.whole.iter_mut().chain(&mut self.section) {
             sums.add(self.amounts.iter().map(|&n| figures(&fields[n])));
         }
@@ -110,7 +116,9 @@ impl<'a> Tally<'a> {
         let has = |words: &Regex| record.filled_fields().any(|field| words.is_match(record.bytes(field)));
         if has(&WORD) && self.is_a_sum(&row) {
             self.close(&row);
-        } else if !has(&BALANCE) && row.iter().flatten().any(|figure| figure.digits != 0) {
+        } else if has(&BALANCE) {
+            self.note_opening(&row);
+        } else if row.iter().flatten().any(|figure| figure.digits != 0) {
             for sums in [&mut self.whole[1], &mut self.section[1]] {
                 sums.add(row.iter().copied());
             }
@@ -119,7 +127,15 @@ impl<'a> Tally<'a> {
 
     /// Takes note that the record which the fields have just read is a row of totals.
     pub fn skip_totals(&mut self, fields: &[Field]) {
-        self.close(&Vec::from_iter(self.amounts.iter().map(|&n| figures(&fields[n]))));
+        let row = Vec::from_iter(self.amounts.iter().map(|&n| figures(&fields[n])));
+        self.close(&row);
+        self.note_opening(&row);
+    }
+
+    fn note_opening(&mut self, balance: &[Figures]) {
+        if self.whole[2].rows == 0 {
+            self.whole[2].add(balance.iter().copied());
+        }
     }
 
     /// Call it after the last record. It fails if the last row of the file, or of one of its parts, may be no data.
@@ -132,6 +148,7 @@ impl<'a> Tally<'a> {
     pub fn judge(&self, fields: &[Field], record: &Record, is_readable: bool, is_last: bool) -> Verdict {
         let mut worded = record.worded_fields().filter(|&field| !record.is_merged(field));
         let label = worded.next().filter(|&field| worded.next().is_none() && LABEL.is_match(record.bytes(field)));
+        let label = label.filter(|&field| !FEE.is_match(record.bytes(field)));
         let find = |words: &Regex| record.filled_fields().find(|&field| words.is_match(record.bytes(field)));
         let has = |words: &Regex| find(words).is_some();
         let balance = find(&BALANCE);
@@ -207,9 +224,12 @@ impl<'a> Tally<'a> {
             }
             _ => {}
         }
+        let is_plain_total = label.is_some_and(|field| record.bytes(field).eq_ignore_ascii_case(b"total"));
         let is_totals = match summed_rows {
             0 => false,
-            1 => is_last && label.is_some_and(|field| record.bytes(field).eq_ignore_ascii_case(b"total")),
+            1 if label.is_none() => has(&GROUPS_TOTAL),
+            1 => is_last && is_plain_total,
+            _ if !self.has_two_sided_row && self.all_sums().any(|sums| sums.are_both_held_by(row())) => true,
             rows => {
                 let has_word = label.is_some() || has(&WORD) || (is_last || !is_sound) && has(&WEAK_WORD);
                 has_word && (is_last || is_unusual())
@@ -220,6 +240,14 @@ impl<'a> Tally<'a> {
         };
         match label {
             None if is_totals && is_sound => Verdict::Either,
+            // The label may be a payee's, and only a code or a fee that recurs is a sum.
+            Some(_)
+                if is_sound
+                    && !is_plain_total
+                    && !(is_unusual() && self.all_sums().any(|sums| sums.explain(row()))) =>
+            {
+                Verdict::Either
+            }
             _ if is_totals => totals,
             Some(_) if is_readable => Verdict::Either,
             // The label stands in place of a date or a number.

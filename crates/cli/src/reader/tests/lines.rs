@@ -186,7 +186,7 @@ fn a_reference_that_a_spreadsheet_has_changed_is_not_taken_for_a_new_one() {
 }
 
 /// The number of rows, or else the first complaint.
-fn stored(rows: Vec<String>) -> Result<usize, String> {
+pub(super) fn stored(rows: Vec<String>) -> Result<usize, String> {
     rows.iter().find(|row| row.starts_with('!')).cloned().map_or(Ok(rows.len()), Err)
 }
 

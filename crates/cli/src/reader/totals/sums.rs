@@ -27,15 +27,33 @@ impl Sums {
     }
 
     pub fn are_held_by(&self, row: impl Iterator<Item = Figures>) -> bool {
-        // A payment of 20 is not the total of two gifts of 10, so the row's own amount keeps its sign.
-        self.sums.iter().zip(row).any(|(&[nets, _, credits, debits], [net, _, credit, debit])| {
-            holds(net, nets) || holds(credit, credits) || holds(debit, debits)
-        })
+        self.sums.iter().zip(row).any(holds_a_sum)
+    }
+
+    /// Whether each of the row's amounts is 0 or a sum.
+    pub fn explain(&self, row: impl Iterator<Item = Figures>) -> bool {
+        self.sums
+            .iter()
+            .zip(row)
+            .all(|(sums, own)| own[0].digits == 0 || holds_a_sum((sums, own)) || holds(own[0], sums[1]))
+    }
+
+    /// Whether the row has both the sum of the money that came in and that of the money that went out.
+    pub fn are_both_held_by(&self, row: impl Iterator<Item = Figures>) -> bool {
+        self.sums
+            .iter()
+            .zip(row)
+            .any(|(&[.., credits, debits], [.., credit, debit])| holds(credit, credits) && holds(debit, debits))
     }
 
     pub fn are_held_unsigned_by(&self, row: impl Iterator<Item = Figures>) -> bool {
         self.sums.iter().zip(row).any(|(&[_, unsigned, ..], [net, ..])| holds(net, unsigned))
     }
+}
+
+/// A payment of 20 is not the total of two gifts of 10, so the row's own amount keeps its sign.
+fn holds_a_sum((&[nets, _, credits, debits], [net, _, credit, debit]): (&Figures, Figures)) -> bool {
+    holds(net, nets) || holds(credit, credits) || holds(debit, debits)
 }
 
 fn holds(figure: Decimal, sum: Decimal) -> bool {
