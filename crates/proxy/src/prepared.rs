@@ -166,7 +166,9 @@ impl Prepared {
             }
             Body::Local(_) => {
                 let text = self.text.to_ascii_lowercase();
-                ["pg_", "information_schema", "regclass"].iter().any(|word| text.contains(word))
+                ["pg_", "information_schema", "regclass", "regtype", "format_type"]
+                    .iter()
+                    .any(|word| text.contains(word))
             }
             Body::Prepare { statement, .. } | Body::Declare { query: statement, .. } => statement.shows_schema()?,
             Body::Copy { shows_schema, .. } => *shows_schema,

@@ -264,6 +264,10 @@ impl<'a> Session<'a> {
                 Ok(progress)
             }
             Body::Constants(constants) => {
+                // Programs take their snapshot by `SELECT 1`.
+                if self.transaction.is_block && self.settings.is_repeatable() && !self.transaction.has_read() {
+                    self.transaction.fix_height(&mut self.ledger, true)?;
+                }
                 self.ledger.warrant = NO_WARRANT.into();
                 let _turn = Turn::to_read(statement.text.len() + prepared::size_of_values(values))?;
                 let row = constants

@@ -90,8 +90,7 @@ impl Transaction {
         let mut looked = self.look(ledger, command, is_repeatable);
         // An error names no height. So an empty query fixes one, and the client gets the outcome of a second try.
         if let Some(command) = again.filter(|_| is_telling(&looked)) {
-            let nothing = counting(ledger, receipts::TABLE, Versions::Live, Condition::Or(Vec::new()))?;
-            self.intent.reads = self.look(ledger, Command::Select(nothing), is_repeatable)?.reads;
+            self.fix_height(ledger, is_repeatable)?;
             looked = self.look(ledger, command, is_repeatable);
         }
         if let Some(&Reads { height, .. }) = self.intent.reads.as_ref().filter(|_| is_telling(&looked)) {
@@ -103,6 +102,13 @@ impl Transaction {
         reads.into_iter().for_each(|reads| self.note(reads));
         self.intent.statements.extend(writes);
         Ok((rows, rows_written))
+    }
+
+    /// Makes an empty query its first.
+    pub fn fix_height(&mut self, ledger: &mut Ledger, is_repeatable: bool) -> Checked<()> {
+        let nothing = counting(ledger, receipts::TABLE, Versions::Live, Condition::Or(Vec::new()))?;
+        self.intent.reads = self.look(ledger, Command::Select(nothing), is_repeatable)?.reads;
+        Ok(())
     }
 
     fn note(&mut self, Reads { height, ranges }: Reads) {

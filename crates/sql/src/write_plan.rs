@@ -108,7 +108,13 @@ impl WritePlan {
         match self.statement {
             _ if self.on_conflict.is_some() => true,
             Statement::Insert { .. } => !self.is_for_effect && self.foreseen_identity().is_some(),
-            _ => !self.is_for_effect || self.outputs.iter().any(|output| !self.reads_generated(output)),
+            _ => {
+                !self.is_for_effect
+                    || self
+                        .outputs
+                        .iter()
+                        .any(|output| !self.reads_generated(output) && trial::may_fail_on_other_row(output))
+            }
         }
     }
 

@@ -139,8 +139,11 @@ impl Session<'_> {
             // Only a quoted name has capitals, and no type of PostgreSQL's has any.
             let built_in = types::named(name).filter(|_| !name.contains(|letter: char| letter.is_ascii_uppercase()));
             let oid = built_in.or_else(|| Some(enumerations.iter().find(|(_, kind)| is_meant(kind))?.0));
-            oid.or((name == "unknown").then_some(types::UNSPECIFIED))
-                .ok_or_else(|| Problem::unsupported(format!("the type {name}")))
+            oid.or((name == "unknown").then_some(types::UNSPECIFIED)).ok_or_else(|| {
+                let mut unknown = Problem::unsupported(format!("the type {name}"));
+                unknown.may_be_outdated = true;
+                unknown
+            })
         };
         names.iter().map(oid).collect()
     }

@@ -54,7 +54,7 @@ impl Session<'_> {
                 let value = if name == "troth.warrant" { &self.ledger.warrant } else { self.settings.get(name)? };
                 return Ok(Progress::Rows("SHOW", Rows::of([vec![Some(value.into())]])?));
             }
-            Control::DiscardAll if self.transaction.is_block => {
+            Control::DiscardAll if self.transaction.is_block || self.transaction.has_written() => {
                 return Err(Problem::new("25001", "DISCARD ALL cannot run inside a transaction block"));
             }
             Control::DiscardAll => {

@@ -6,7 +6,7 @@
 use troth_model::{ColumnId, Condition, Expression, Guard, RuleKind, Statement, Value};
 
 use super::conflict::{Assignment, DoUpdate, OnConflict};
-use super::{Row, WritePlan};
+use super::{Row, WritePlan, trial};
 use crate::Formula;
 use crate::pushdown::Lowering;
 
@@ -20,7 +20,7 @@ impl WritePlan {
         let refers_to_itself = (self.table.all_rules())
             .any(|rule| matches!(rule.kind, RuleKind::References { parent, .. } if parent == self.table_id));
         rows <= if refers_to_itself { 1 } else { Self::GUARDED_ROWS_MAX }
-            && self.outputs.is_empty()
+            && self.outputs.iter().all(|output| self.is_for_effect && !trial::may_fail_on_other_row(output))
             && !conflict.reads(ColumnId::SINCE)
             && conflict.update.as_ref().is_none_or(|update| self.reads_only_excluded(&update.filter))
     }

@@ -3,9 +3,10 @@
 //! So the expressions are first tried on the values that the write would get in the block after its read. Nothing holds
 //! validators to those values, since the write would then abort beside every other.
 
-use troth_model::{ColumnId, Decimal, Height, Timestamp, Value, Version};
+use troth_model::{ColumnId, Decimal, Height, Operator, Timestamp, Value, Version};
 
 use super::{Row, WritePlan};
+use crate::{Formula, callee::Callee};
 
 /// Its text has only digits, so an expression that suits some UUIDs is unlikely to fail on it.
 const SOME_UUID: [u8; 16] = [0x41; 16];
@@ -36,4 +37,19 @@ impl WritePlan {
             };
         }
     }
+}
+
+/// Whether `output` could fail after passing its trial, if another write changed the row first.
+pub(super) fn may_fail_on_other_row(output: &Formula) -> bool {
+    use Formula::*;
+    output.has(&|part| match part {
+        Slot(_) | Constant(_) | Scaled(..) | Text(..) | Truncated(..) | Coalesce(_) | Case(_) => false,
+        Compare(..) | In(..) | Like(..) | IsNull(_) | Not(_) | And(_) | Or(_) => false,
+        // A cell has 64 bits, so its quotient by a whole number fits in a NUMERIC.
+        Numeric(Operator::Divide, sides) => match (sides[0].unscaled().0, &sides[1]) {
+            (Slot(_), Constant(divisor)) => divisor.whole().is_none_or(|divisor| divisor == 0),
+            _ => true,
+        },
+        _ => !matches!(part.callee(), Some(Callee::Extreme(_))),
+    })
 }

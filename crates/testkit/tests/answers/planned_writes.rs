@@ -234,13 +234,18 @@ fn a_write_whose_returning_fails_on_a_generated_value_is_not_sent() {
 #[test]
 fn a_write_does_not_abort_because_its_returning_was_tried() {
     for sql in ["INSERT INTO notes (n) VALUES (1) RETURNING id / n", "UPDATE notes SET at = now() RETURNING at::date"] {
-        let mut chain = TestChain::new(SCHEMA);
-        let Ok(Ran::Commit(body)) = chain.run(&mut Session::default(), sql) else { panic!("{sql}") };
-        commit(&mut chain, 1, "INSERT INTO notes (n) VALUES (1)");
-        let signed = [chain.sign(&TestChain::key(0), body)];
-        chain.commit(&signed);
-        assert_eq!(chain.receipt(signed[0].id()).unwrap().ending, Ending::Committed, "{sql}");
+        let ending = end_after(&mut TestChain::new(SCHEMA), "INSERT INTO notes (n) VALUES (1)", sql);
+        assert_eq!(ending, Ending::Committed, "{sql}");
     }
+}
+
+/// Lets `rival` commit between the read and the commit of a write by itself.
+fn end_after(chain: &mut TestChain, rival: &str, sql: &str) -> Ending {
+    let Ok(Ran::Commit(body)) = chain.run(&mut Session::default(), sql) else { panic!("{sql}") };
+    commit(chain, 1, rival);
+    let signed = [chain.sign(&TestChain::key(0), body)];
+    chain.commit(&signed);
+    chain.receipt(signed[0].id()).unwrap().ending
 }
 
 #[test]
@@ -372,6 +377,17 @@ fn a_query_after_an_upsert_shows_the_height_that_the_upsert_read() {
     rows(&chain, &mut session, ADD);
     commit(&mut chain, 1, "DELETE FROM hot");
     assert_eq!(rows(&chain, &mut session, "SELECT n FROM hot WHERE id = 1"), "15");
+}
+
+#[test]
+fn a_lone_write_aborts_for_its_returning_only_if_that_could_fail_on_the_changed_row() {
+    let safe = "n / 100.0, n > 0, upper(name), coalesce(note, ''), greatest(n, 0)";
+    for write in [ADD, "UPDATE hot SET n = n + 5 WHERE id = 1", "DELETE FROM hot"] {
+        for (returned, commits) in [(safe, true), ("1 / (n - 115)", false), ("1.0 / sum", false)] {
+            let (mut chain, sql) = (hot_chain(), format!("{write} RETURNING {returned}"));
+            assert_eq!(end_after(&mut chain, RIVAL, &sql) == Ending::Committed, commits, "{sql}");
+        }
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod interpreter;
 mod known_issues;
 mod old_catalogues;
 mod settings;
+mod transactions;
 mod upserts;
 
 use crate::{harness::Site, relay::Response};

@@ -24,3 +24,15 @@ fn the_first_statement_of_a_new_proxy_goes_by_the_networks_schema() {
     }
     first("INSERT INTO gifts VALUES (3, 'ana') ON CONFLICT (donor) DO UPDATE SET fund = 9").fails_with(&["42P10"]);
 }
+
+#[test]
+fn an_idle_proxy_knows_a_type_that_a_proposal_has_added() {
+    let site = Site::openhand(1);
+    let cases =
+        [("SELECT to_regtype('mood')", "mood\n"), ("PREPARE p (mood) AS SELECT id FROM u WHERE m = $1", "PREPARE\n")];
+    let proxies = ["one", "other"].map(|home| Proxy::start(&site, &["--strict", "--home", home]));
+    crate::governance::pass(&site, "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE u (id INT PRIMARY KEY, m mood)");
+    for (proxy, (sql, shown)) in proxies.iter().zip(cases) {
+        assert_eq!(proxy.psql(sql).ok(), shown);
+    }
+}

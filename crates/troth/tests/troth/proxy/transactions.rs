@@ -1,0 +1,37 @@
+//! What a transaction shows and stores, where that could differ from PostgreSQL.
+
+use super::{KEY, Proxy, Said, said, site_on};
+use std::process::Command;
+
+/// Runs each step as a message of one connection. Those that begin with `!` are run by another.
+fn run(steps: &[&str]) -> Said {
+    let site = site_on("CREATE TABLE t (id INT PRIMARY KEY, n SMALLINT)");
+    let proxy = Proxy::start(&site, &KEY);
+    let mut psql = Command::new("psql");
+    for step in ["INSERT INTO t VALUES (1, 32767)"].iter().chain(steps) {
+        let by_another = step.strip_prefix('!').map(|sql| format!("\\! psql -Xq '{}' -c '{sql}'", proxy.url()));
+        psql.args(["-c", by_another.as_deref().unwrap_or(step)]);
+    }
+    said(psql.args(["-XAtq", &proxy.url()]))
+}
+
+const INSERT: &str = "!INSERT INTO t VALUES (2, 5)";
+const COUNT: &str = "SELECT count(*) FROM t";
+
+#[test]
+fn a_query_of_constants_takes_the_snapshot_of_a_repeatable_read() {
+    let said = run(&["BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 0", INSERT, COUNT, "COMMIT", COUNT]);
+    assert_eq!(said.ok(), "0\n1\n2\n");
+}
+
+#[test]
+fn discard_all_fails_the_writes_before_it_in_its_message() {
+    assert_eq!(run(&["DELETE FROM t; DISCARD ALL", COUNT]).out, "1\n");
+}
+
+#[test]
+#[should_panic(expected = "TB9:")]
+fn an_update_does_not_reach_a_row_that_is_inserted_later() {
+    let said = run(&["BEGIN", "UPDATE t SET n = 0 WHERE id > 0", INSERT, "SELECT n FROM t WHERE id = 2"]);
+    assert_ne!(said.out, "0\n", "TB9: that row has never had this value");
+}
