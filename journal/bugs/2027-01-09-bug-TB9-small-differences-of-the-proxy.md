@@ -6,6 +6,7 @@
 |---|---|---|---|
 | Under `REPEATABLE READ`, a first `SELECT 1` took no snapshot | It asked no server | After `BEGIN` it fixes the height, which costs a round trip | `a_query_of_constants_takes_the_snapshot` |
 | `INSERT ...; DISCARD ALL` committed | Only `BEGIN` counted as a transaction | Earlier writes of its message do too | `discard_all_fails_the_writes` |
+| A query showed a `SMALLINT` of 32768 that its transaction had computed | Own writes were not held to their columns' ranges | The query fails, as the commit would | `a_query_shows_no_own_write_that_overflows` |
 | An idle proxy did not know a new type in `to_regtype` or `PREPARE` | Neither fetched the catalogue | Both do | `an_idle_proxy_knows_a_type` |
 
 The test also found that `1.5` is refused for an integer column, which PostgreSQL rounds. We kept that and corrected the guide, since such a value is most often pounds in a column of pence.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 
 use troth_model::{
     Catalogue, ColumnId, Condition, Expression, Order, Place, Range, Request, Requirement, Rows, Scan, Statement,
-    Table, TableId, Undefined, Value, Versions, row, system, wire,
+    Table, TableId, Type, Undefined, Value, Versions, row, system, wire,
 };
 use troth_sql::{Plan, meets_unknown_labels};
 
@@ -23,7 +23,7 @@ pub struct OwnWrites(BTreeMap<TableId, Written>);
 
 #[derive(Clone, Debug)]
 struct Written {
-    primary_key: Vec<ColumnId>,
+    table: Table,
     statements: Vec<Statement>,
     /// Finds the rest of `touched`.
     search: Option<Scan>,
@@ -90,10 +90,9 @@ impl OwnWrites {
                     let rows = Some(Rows { order: Order::total([], table, Versions::Live), limit: None });
                     let search =
                         (!conditions.is_empty()).then(|| Scan { rows, ..Scan::new(id, Condition::Or(conditions)) });
-                    let made = if search.is_none() { run(&own, Vec::new())? } else { Vec::new() };
-                    let (primary_key, touched) = (table.primary_key.clone(), Vec::new());
-                    tables
-                        .insert(id, Written { primary_key, statements: own, search, touched, touched_bytes: 0, made });
+                    let made = if search.is_none() { run(table, &own, Vec::new())? } else { Vec::new() };
+                    let (table, touched) = (table.clone(), Vec::new());
+                    tables.insert(id, Written { table, statements: own, search, touched, touched_bytes: 0, made });
                 }
             }
         }
@@ -119,7 +118,10 @@ impl OwnWrites {
         written.touched.extend(piece.rows);
         match (piece.end, &mut written.search) {
             (Some(end), Some(search)) => search.resume(end),
-            _ => (written.search, written.made) = (None, run(&written.statements, written.touched.clone())?),
+            _ => {
+                (written.search, written.made) =
+                    (None, run(&written.table, &written.statements, written.touched.clone())?)
+            }
         }
         Ok(())
     }
@@ -174,12 +176,12 @@ impl Written {
     /// Of the rows that meet `condition`, this is false for the touched ones, and true for all others and those made.
     fn untouched(&self, condition: &Condition) -> Condition {
         let touched = self.touched.iter().filter(|values| condition.selects(&row::cells(values)));
-        let is_touched = match self.primary_key[..] {
+        let is_touched = match self.table.primary_key[..] {
             [column] => Condition::among(column, touched.map(|values| values[column.index()].clone()).collect()),
             _ => {
                 let is = |values: &Vec<Value>| {
                     let equal = |&column: &ColumnId| Condition::equal(column, values[column.index()].clone());
-                    Condition::And(self.primary_key.iter().map(equal).collect())
+                    Condition::And(self.table.primary_key.iter().map(equal).collect())
                 };
                 Condition::Or(touched.map(is).collect())
             }
@@ -189,7 +191,7 @@ impl Written {
 }
 
 /// What `statements` make of `rows`. The schema's rules are left to the servers, which check them at the commit.
-fn run(statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Value>>, AnswerError> {
+fn run(table: &Table, statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Value>>, AnswerError> {
     for statement in statements {
         if reads_versions(statement) && rows.iter().any(|values| values[ColumnId::SINCE.index()] == Value::Null) {
             return Err(Unforeseen::Versions.into());
@@ -202,7 +204,7 @@ fn run(statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Va
             }
             Statement::Update { set, condition, .. } => {
                 for values in rows.iter_mut().filter(|values| condition.selects(&row::cells(values))) {
-                    *values = updated(values, set)?;
+                    *values = updated(table, values, set)?;
                 }
             }
             Statement::Delete { condition, .. } => rows.retain(|values| !condition.selects(&row::cells(values))),
@@ -217,13 +219,19 @@ fn run(statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Va
     Ok(rows)
 }
 
-fn updated(old: &[Value], set: &[(ColumnId, Expression)]) -> Result<Vec<Value>, Undefined> {
+fn updated(table: &Table, old: &[Value], set: &[(ColumnId, Expression)]) -> Result<Vec<Value>, Undefined> {
     let (cells, mut new) = (row::cells(old), old.to_vec());
     new[ColumnId::SINCE.index()] = Value::Null;
     for (column, value) in set {
         // The row may have been inserted before the client knew of this column.
         new.resize(new.len().max(column.index() + 1), Value::Null);
-        new[column.index()] = value.evaluate(&cells)?.cell()?.to_value();
+        let cell = value.evaluate(&cells)?.cell()?;
+        // An enumeration may have gained labels that `table` lacks.
+        let overflows = |kind: &Type| cell.int().is_some() && !matches!(kind, Type::Enum { .. }) && !kind.admits(cell);
+        if table.columns.get(column.index()).is_some_and(|column| overflows(&column.kind)) {
+            return Err(Undefined::Overflow);
+        }
+        new[column.index()] = cell.to_value();
     }
     Ok(new)
 }

@@ -27,10 +27,10 @@ fn the_first_statement_of_a_new_proxy_goes_by_the_networks_schema() {
 
 #[test]
 fn an_idle_proxy_knows_a_type_that_a_proposal_has_added() {
-    let site = Site::openhand(1);
+    let site = crate::harness::Site::openhand(1);
     let cases =
         [("SELECT to_regtype('mood')", "mood\n"), ("PREPARE p (mood) AS SELECT id FROM u WHERE m = $1", "PREPARE\n")];
-    let proxies = ["one", "other"].map(|home| Proxy::start(&site, &["--strict", "--home", home]));
+    let proxies = [(); 2].map(|()| Proxy::start(&site, &["--strict"]));
     crate::governance::pass(&site, "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE u (id INT PRIMARY KEY, m mood)");
     for (proxy, (sql, shown)) in proxies.iter().zip(cases) {
         assert_eq!(proxy.psql(sql).ok(), shown);

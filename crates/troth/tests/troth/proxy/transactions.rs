@@ -30,6 +30,12 @@ fn discard_all_fails_the_writes_before_it_in_its_message() {
 }
 
 #[test]
+fn a_query_shows_no_own_write_that_overflows_its_column() {
+    let said = run(&["BEGIN", "UPDATE t SET n = n + 1 WHERE id = 1", "SELECT n FROM t"]);
+    assert!(said.out.is_empty() && said.err.contains("overflow"), "{}{}", said.out, said.err);
+}
+
+#[test]
 #[should_panic(expected = "TB9:")]
 fn an_update_does_not_reach_a_row_that_is_inserted_later() {
     let said = run(&["BEGIN", "UPDATE t SET n = 0 WHERE id > 0", INSERT, "SELECT n FROM t WHERE id = 2"]);
