@@ -11,5 +11,7 @@ A script's second `BEGIN;` fails if the transaction that its first began has wri
 
 **Test.** In `troth: proxy::damaged_scripts`, `a_cut_file_stores_nothing_although_a_sound_one_follows`.
 
-**Cost.** Inline rows need their `\.`. A script that writes after its `BEGIN;` cannot include one with a transaction of its own. In PostgreSQL the inner `COMMIT` would commit half of the outer transaction.
+**Cost.** Inline rows need their `\.`. A script that repeats its `BEGIN;` after a write fails, where PostgreSQL only warns.
 At a terminal, and with `-c`, a second `BEGIN` is passed over as before.
+
+**Review.** An independent review found that the first fix also refused a script that includes one with a transaction of its own. A second `BEGIN` now passes while psql still has the files of the first open, and one more.

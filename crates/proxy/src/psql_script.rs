@@ -39,8 +39,8 @@ struct State {
     is_terminated: bool,
     /// Whether a bare BEGIN, as that of `psql -1`, still awaits its bare COMMIT.
     is_wrapped: bool,
-    /// Whether the open transaction has had a BEGIN of the script's own.
-    has_begun: bool,
+    /// The files that psql had open at the script's latest BEGIN, if the open transaction has had one.
+    begun_in: Option<Vec<FileVersion>>,
 }
 
 struct OpenFile {
@@ -92,7 +92,7 @@ impl PsqlScript {
         if self.state.is_terminated {
             return Ok(());
         }
-        let has_begun_again = self.state.is_wrapped && self.state.has_begun;
+        let has_begun_again = self.state.is_wrapped && self.state.begun_in.is_some();
         match last {
             "BEGIN" => self.state.is_wrapped = true,
             "COMMIT" | "ROLLBACK" => self.state.is_wrapped = false,
@@ -130,9 +130,15 @@ impl PsqlScript {
 
     /// Call it for each BEGIN. The COMMIT that follows a second one would also commit the writes after the first.
     pub fn check_begin(&mut self, has_written: bool) -> Checked<()> {
-        let is_repeated = self.state.has_begun && self.state.is_terminated && self.state.source == Source::Script;
-        self.state.has_begun |= self.state.is_terminated;
-        if is_repeated && has_written && !self.psql().is_some_and(Program::is_interactive) {
+        if !self.state.is_terminated {
+            return Ok(());
+        }
+        let psql = (self.state.source == Source::Script).then(|| self.psql()).flatten();
+        let open = Vec::from_iter(psql.into_iter().flat_map(Program::inputs).map(|(_, about)| version_of(&about)));
+        let is_at_risk = has_written && psql.is_some_and(|psql| !psql.is_interactive());
+        // A script that includes another has not reached its end.
+        let includes = |outer: &[_]| outer.len() < open.len() && outer.iter().all(|file| open.contains(file));
+        if self.state.begun_in.replace(open.clone()).is_some_and(|earlier| is_at_risk && !includes(&earlier)) {
             return Err(Problem::new("25001", "the script has not ended its last transaction, so it may be cut off")
                 .hint("if it is whole, remove this `BEGIN;`, or add a `COMMIT;` before it"));
         }
@@ -140,7 +146,7 @@ impl PsqlScript {
     }
 
     pub fn note_end_of_transaction(&mut self) {
-        self.state.has_begun = false;
+        self.state.begun_in = None;
     }
 
     /// Takes statements that arrive outside any transaction.
@@ -181,7 +187,7 @@ impl PsqlScript {
             return &[];
         }
         let open = self.psql().into_iter().flat_map(Program::inputs).map(|(path, about)| {
-            let version = (about.dev(), about.ino(), about.len(), about.ctime(), about.ctime_nsec());
+            let version = version_of(&about);
             let known = self.state.files.iter().find(|file| file.version == version).map(|file| file.content.clone());
             let read = || {
                 let bytes = (about.len() <= FILE_BYTES_MAX).then(|| fs::read(&path))?.ok()?;
@@ -196,6 +202,10 @@ impl PsqlScript {
     fn psql(&self) -> Option<&Program> {
         self.program.get_or_init(|| self.peer.program("psql")).as_ref()
     }
+}
+
+fn version_of(file: &fs::Metadata) -> FileVersion {
+    (file.dev(), file.ino(), file.len(), file.ctime(), file.ctime_nsec())
 }
 
 /// Packages install psql in a folder that names its version, such as `postgresql/15`, `postgresql15` or `pgsql-15`.

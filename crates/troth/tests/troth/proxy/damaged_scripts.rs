@@ -287,6 +287,7 @@ fn sound_scripts_run_beside_other_files_and_commands() {
         (&format!("P -f s.sql -c '{insert}'"), "SELECT 1;".into()),
         (&format!("P -f s.sql -c 'SELECT 1; {copy} stdin csv;' < rows.csv"), format!("{copy} stdin;\n\\.\n")),
         ("P -f s.sql", format!("BEGIN;\nBEGIN;\n{insert};\nCOMMIT;\nCOMMIT;")),
+        ("echo 'BEGIN; COMMIT;' > part.sql; P -f s.sql", format!("BEGIN;\n{insert};\n\\i part.sql\nCOMMIT;")),
         ("P -1 -f s.sql", format!("{insert};\nBEGIN;\nCOMMIT;")),
         ("cat s.sql | P", format!("SELECT 1;\nSELECT 'SELECT 1; {insert}' \\gexec")),
     ] {
