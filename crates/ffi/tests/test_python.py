@@ -63,6 +63,10 @@ class Reading(WithPhone):
         kinds = " ".join(f"{column.name}:{column.kind.name}" for column in answer.columns)
         self.assertEqual(kinds, "id:INTEGER n:INTEGER b:BOOLEAN t:TIME s:TEXT x:BYTES")
 
+    async def test_a_bytearray_is_taken_as_bytes(self):
+        answer = await self.phone.query("SELECT $1::bytea FROM troth_members LIMIT 1", [bytearray(b"\0\xff")])
+        self.assertEqual(answer.rows, [[b"\0\xff"]])
+
     async def test_a_write_returns_rows_inside_a_transaction_and_after_its_commit(self) -> None:
         insert = "INSERT INTO invoices (id, amount) VALUES (gen_random_uuid(), $1) RETURNING id"
         outcome = await self.write(insert, 5)

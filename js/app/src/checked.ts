@@ -2,6 +2,7 @@
 
 import { useLayoutEffect, useState } from "preact/hooks";
 import { type PageOptions, type Progress, type Sql, sql, TrothError, type Warrant } from "troth";
+import { unprefixed } from "./aliases";
 import { Cell, useCell } from "./cell";
 import { elapsedMs } from "./clock";
 import { VERSIONS_PER_BLOCK } from "./cutoffs";
@@ -126,7 +127,7 @@ function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
     warrants.push(answer.warrant);
     if (height === undefined) noteLedgerTime(answer.warrant.time);
     rememberServer(trusted.phone.servers[answer.warrant.server]);
-    return answer;
+    return { ...answer, rows: unprefixed(answer.rows) };
   }
   async function lastVersion() {
     if (!first) throw new Error("a question cannot begin with its history");
@@ -138,7 +139,7 @@ function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
     if (answer.warrant.asOf < last / VERSIONS_PER_BLOCK)
       throw new Error("this view's history is older than its figures");
     warrants.push(answer.warrant);
-    return answer.rows;
+    return unprefixed(answer.rows);
   }
   async function ask<Row>(statement: (asOf: Sql) => Sql) {
     if (first) return (await query<Row>(statement, (await first).asOf)).rows;

@@ -1,7 +1,9 @@
 // The app's statements about funds, entries and keys. journal/app.md has the size of each one's proof.
 
 import { type Sql, sql } from "troth";
+import { prefixed, quoted, VERSION } from "./aliases";
 import type { Ask, AskAsOf } from "./checked";
+import { money, signedMoney } from "./money";
 
 /** The most values in one `IN`, so that a request stays small however long a list is. */
 const BATCH_MAX = 400;
@@ -59,8 +61,16 @@ export interface Grant {
 }
 
 export const fundName = ({ id, name }: Pick<Fund, "id" | "name">) => name.trim() || `Fund ${id}`;
-/** What an entry does to its fund's balance. */
-export const effect = (kind: Kind, amount: bigint) => (kind === "payment" ? -amount : amount);
+export const kindName = (kind: string) => kind.charAt(0).toUpperCase() + kind.slice(1);
+/** A proposal can add other kinds, and the app cannot know which way those move money. */
+export const isInBalance = (kind: string) => kind === "donation" || kind === "payment";
+
+/** An entry's amount, with the sign of what it does to its fund's balance. */
+export function effect(kind: Kind, amount: bigint) {
+  const change = kind === "payment" ? -amount : amount;
+  return isInBalance(kind) ? { text: signedMoney(change), isIn: change > 0n } : { text: money(amount), isIn: false };
+}
+
 export const sumOf = (totals: Total[], kind: Kind) =>
   totals.reduce((all, total) => all + (total.kind === kind ? total.sum : 0n), 0n);
 export const countOf = (totals: Total[]) => totals.reduce((all, total) => all + total.count, 0n);
@@ -118,20 +128,23 @@ export async function overview(ask: Ask, id: bigint) {
 
 export const entries = (ask: Ask, where: Sql, order: Sql, limit: number) =>
   ask<Entry & { version: bigint }>(
-    (asOf) => sql`SELECT *, _since AS version FROM entries ${asOf} WHERE ${where} ORDER BY ${order} LIMIT ${limit}`,
+    (asOf) => sql`SELECT *, _since AS ${VERSION} FROM entries ${asOf} WHERE ${where} ORDER BY ${order} LIMIT ${limit}`,
   );
 
 export const entriesNumbered = (ask: Ask, ids: bigint[]) =>
   inBatches(ids, (list) => ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE id IN (${list})`));
 
 /** Newest first. `table` is `entries` or `funds`. */
-export const everyVersion = (table: Sql, id: bigint) => sql`
-SELECT t.*, t._since AS since, t._until AS until, height(t._since) AS height, height(t._until) AS ended,
-  r.member AS writer, k.staff, r.at AS written
+export function everyVersion(table: Sql, id: bigint, nameFor = prefixed) {
+  const as = (name: keyof Version) => sql`AS ${quoted(nameFor(name))}`;
+  return sql`
+SELECT t.*, t._since ${as("since")}, t._until ${as("until")}, height(t._since) ${as("height")}, height(t._until) ${as("ended")},
+  r.member ${as("writer")}, k.staff ${as("staff")}, r.at ${as("written")}
 FROM ${table} FOR SYSTEM_TIME ALL t
 LEFT JOIN troth_receipts r ON r._since = t._since
 LEFT JOIN troth_keys FOR SYSTEM_TIME ALL k ON k.key = r.key
 WHERE t.id = ${id} ORDER BY t._since DESC`;
+}
 
 /** It reads every version, and so must be the first statement of its question. */
 export async function grantOf(ask: AskAsOf, publicKey: string): Promise<Grant | undefined> {

@@ -2,6 +2,7 @@
 // `reverses`. Without them only its memo does.
 
 import { type Sql, sql } from "troth";
+import { columnsOf, quoted } from "./aliases";
 import type { Ask } from "./checked";
 import { condition, type Filter, isWithinDates, ordering } from "./filter";
 import { countOf, type Entry, entriesNumbered, inBatches, type Total, totals } from "./ledger";
@@ -132,12 +133,13 @@ export async function partedBy(
 export async function everyEntry(scope: Sql, filter: Filter, signal: AbortSignal): Promise<Saved> {
   const query = (statement: Sql) => witness(trusted.phone.query<Entry>(statement, { signal }));
   const [where, order] = [condition(scope, filter), sql`ORDER BY ${ordering(filter)}`];
-  const { columns, warrant } = await query(sql`SELECT * FROM entries LIMIT 1`);
-  if (columns.some(({ name }) => name === "reverses")) {
+  const { has, savedName, height } = await columnsOf(sql`entries`, signal);
+  const column = savedName("reversed_by");
+  if (has("reverses")) {
     const join = sql`LEFT JOIN entries r ON r.reverses = entries.id AND r.charity = entries.charity`;
-    return { statement: sql`SELECT entries.*, r.id AS reversed_by FROM entries ${join} WHERE ${where} ${order}` };
+    return { statement: sql`SELECT entries.*, r.id AS ${quoted(column)} FROM entries ${join} WHERE ${where} ${order}` };
   }
-  const entries = sql`entries FOR SYSTEM_TIME AS OF HEIGHT ${warrant.asOf}`;
+  const entries = sql`entries FOR SYSTEM_TIME AS OF HEIGHT ${height}`;
   const statement = sql`SELECT * FROM ${entries} WHERE ${where} ${order}`;
   const funds = (await query(sql`SELECT fund FROM ${entries} WHERE ${scope} GROUP BY fund`)).rows.map(
     ({ fund }) => fund,
@@ -153,7 +155,7 @@ export async function everyEntry(scope: Sql, filter: Filter, signal: AbortSignal
 
   const reversedBy = (entry: Entry) => reversals.get(entry.id)?.find((row) => cancels(row, entry))?.id ?? null;
   // The grouping keeps an entry that was reversed twice from being listed twice.
-  const joined = sql`SELECT entries.*, r.id AS reversed_by FROM entries LEFT JOIN (
+  const joined = sql`SELECT entries.*, r.id AS ${quoted(column)} FROM entries LEFT JOIN (
       SELECT memo, fund, kind, amount, max(id) AS id, max(at) AS at FROM entries WHERE ${isReversal}
       GROUP BY memo, fund, kind, amount
     ) r ON r.memo = ${MEMO_PREFIX} || entries.id AND r.fund = entries.fund AND r.kind = entries.kind
@@ -162,10 +164,10 @@ export async function everyEntry(scope: Sql, filter: Filter, signal: AbortSignal
   return {
     statement,
     addition: {
-      column: "reversed_by",
+      column,
       valueIn: (row) => reversedBy(row as unknown as Entry),
       joined,
-      instead: { statement: withReversals, note: "It has no column reversed_by, and lists the reversals themselves." },
+      instead: { statement: withReversals, note: `It has no column ${column}, and lists the reversals themselves.` },
     },
   };
 }

@@ -4,6 +4,7 @@
 // that was on time, so were all the others. So the proof grows with the number of months, and not with that of entries.
 
 import { type Sql, sql } from "troth";
+import { VERSION } from "./aliases";
 import { arrivals } from "./arrivals";
 import type { Ask } from "./checked";
 import { type Cutoff, cutoffsOf, isBackDated } from "./cutoffs";
@@ -98,7 +99,7 @@ export async function marks(ask: Ask, rows: Versioned[], { cutoffs }: Revisions)
 async function rewritten(ask: Ask, scope: Sql, limit: number): Promise<Revision[]> {
   const ended = await ask.history<Versioned>(
     (last) => sql`
-    SELECT *, _until AS version FROM entries FOR SYSTEM_TIME ALL
+    SELECT *, _until AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL
     WHERE ${scope} AND _until <= ${last} ORDER BY _until DESC, id LIMIT ${limit}`,
   );
   const successors = await inBatches(
@@ -107,7 +108,7 @@ async function rewritten(ask: Ask, scope: Sql, limit: number): Promise<Revision[
       const versions = new Set(ended.filter(({ id }) => batch.includes(id)).map(({ version }) => version));
       return ask.history<Versioned>(
         () => sql`
-        SELECT *, _since AS version FROM entries FOR SYSTEM_TIME ALL
+        SELECT *, _since AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL
         WHERE id IN (${ids}) AND _since IN (${sql.list([...versions])})`,
       );
     },
@@ -140,7 +141,7 @@ async function backDated(ask: Ask, scope: Sql, limit: number) {
     .reduce((all, term) => sql`${all} OR ${term}`);
   const rows = await ask.history<Versioned>(
     (last) => sql`
-    SELECT *, _since AS version FROM entries FOR SYSTEM_TIME ALL
+    SELECT *, _since AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL
     WHERE ${scope} AND _since <= ${last} AND (${isLate}) ORDER BY _since DESC, id LIMIT ${limit}`,
   );
   return { cutoffs, late: rows.map((entry): Revision => ({ mark: "Back-dated", version: entry.version, entry })) };

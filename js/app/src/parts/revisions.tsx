@@ -1,5 +1,5 @@
 import { GRACE_DAYS } from "../cutoffs";
-import type { Entry } from "../ledger";
+import { type Entry, kindName } from "../ledger";
 import { money } from "../money";
 import type { Mark, Revision, Revisions } from "../revisions";
 import { day, moment } from "../words";
@@ -50,8 +50,8 @@ function RevisionLine({ mark, entry, after, isArrival, writer }: Revision) {
     <a href={`#/entry/${entry.id}`}>
       <span class="what">
         <span>
-          <Tag mark={mark} /> {entry.kind === "donation" ? "Donation" : "Payment"} of {money(entry.amount)}, dated{" "}
-          {day(entry.at)}. {after && <b>{differences(entry, after, isArrival)}</b>}
+          <Tag mark={mark} /> {kindName(entry.kind)} of {money(entry.amount)}, dated {day(entry.at)}.{" "}
+          {after && <b>{differences(entry, after, isArrival)}</b>}
         </span>
         {writer && (
           <span class="quiet small">

@@ -5,7 +5,6 @@ import { type Ask, useChecked } from "../checked";
 import { draftOf, type Fields } from "../draft";
 import { condition, FIELDS, type Filter, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
-import { signedMoney } from "../money";
 import { type EntryNames, type Naming, withCharityNames, withNames } from "../names";
 import { useLimit } from "../place";
 import { countReversals, type Dated, datedReversals, everyEntry, partedBy, reversalsOf } from "../reversals";
@@ -229,7 +228,7 @@ export function EntryLine({
   mark?: Mark;
   isReversed?: boolean;
 }) {
-  const [noun, whom] = kind === "donation" ? ["Donation", "from donor"] : ["Payment", "to payee"];
+  const [noun, whom] = [ledger.kindName(kind), { donation: "from donor", payment: "to payee" }[kind] ?? "with party"];
   const change = ledger.effect(kind, amount);
   const about = party && !fund ? ` ${whom} ${party}` : "";
   return (
@@ -245,7 +244,7 @@ export function EntryLine({
         {isReversed && <Tag mark="Reversed" />}
         {fund && <FundLabel fund={fund} />}
       </span>
-      <span class={change > 0n ? "amount in" : "amount"}>{signedMoney(change)}</span>
+      <span class={change.isIn ? "amount in" : "amount"}>{change.text}</span>
     </>
   );
 }

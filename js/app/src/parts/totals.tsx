@@ -25,7 +25,7 @@ export function Totals({ totals, reversals: listed, parted, of }: Props) {
       {totals.map(({ kind, sum }) => (
         <span key={kind}>
           {" "}
-          <b>{money(sum + sumOf(unlisted, kind))}</b> {WORDS[of][kind]}
+          <b>{money(sum + sumOf(unlisted, kind))}</b> {WORDS[of][kind] ?? `as ${kind}`}
         </span>
       ))}
     </>

@@ -64,6 +64,14 @@ export function FundView({ id }: { id: bigint }) {
                 <dt>Paid out in all</dt>
                 <dd>{money(ledger.sumOf(totals, "payment"))}</dd>
               </div>
+              {[...new Set(totals.map(({ kind }) => kind))]
+                .filter((kind) => !ledger.isInBalance(kind))
+                .map((kind) => (
+                  <div key={kind}>
+                    <dt>Not in the balance: {kind}</dt>
+                    <dd>{money(ledger.sumOf(totals, kind))}</dd>
+                  </div>
+                ))}
             </dl>
             <Chart booked={totals} reversed={reversed} now={monthOf(time)} view={here} onSearch={searchAll} />
             <FollowButton fund={id} height={warrant.asOf} />

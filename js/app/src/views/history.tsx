@@ -1,11 +1,12 @@
 import { type Sql, sql } from "troth";
+import { columnsOf } from "../aliases";
 import { replacements } from "../arrivals";
 import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
 import { countryName } from "../countries";
 import { isLate } from "../cutoffs";
 import * as ledger from "../ledger";
-import { grouped, money, signedMoney } from "../money";
+import { grouped, money } from "../money";
 import { charityNames, type EntryNames, hasNames, type Naming, withNames } from "../names";
 import { numbered } from "../parts/fund-label";
 import { Page } from "../parts/page";
@@ -60,12 +61,12 @@ export function EntryHistory({ id }: { id: bigint }) {
   }, "");
   const { rows, reversible, reversal, funds, charities, hasCountryCodes, replaced } = history.answer?.value ?? {};
   const facts = (row: Row): Facts => ({
-    Kind: row.kind === "donation" ? "Donation" : "Payment",
+    Kind: ledger.kindName(row.kind),
     Amount: money(row.amount),
     Date: moment(row.at),
     Memo: row.memo,
     "From or to": row.party
-      ? withName(`${row.kind === "donation" ? "Donor" : "Payee"} ${row.party}`, row.names.payee)
+      ? withName(`${{ donation: "Donor", payment: "Payee" }[row.kind] ?? "Party"} ${row.party}`, row.names.payee)
       : "Unknown",
     Fund: numbered(row.fund, funds?.find(({ id }) => id === row.fund)?.name),
     Charity: numbered(row.charity, charities?.get(row.charity)),
@@ -80,7 +81,7 @@ export function EntryHistory({ id }: { id: bigint }) {
   // A late change to an entry is listed as that.
   const first = rows?.findLast(({ charity }) => charity === last?.charity);
   const isBackDated = !!first?.written && !Number.isNaN(+first.at) && isLate(first.at, first.written);
-  const change = last ? ledger.effect(last.kind, last.amount) : 0n;
+  const change = last && ledger.effect(last.kind, last.amount);
   return (
     <Page
       title={`Entry ${id}`}
@@ -90,7 +91,7 @@ export function EntryHistory({ id }: { id: bigint }) {
       <Stamp of={history}>
         {last?.until === null && (
           <div class="card">
-            <p class={change > 0n ? "figure in" : "figure"}>{signedMoney(change)}</p>
+            <p class={change?.isIn ? "figure in" : "figure"}>{change?.text}</p>
             {isBackDated && <Tag mark="Back-dated" />}
             <FactList facts={{ ...facts(last), Amount: "" }} />
           </div>
@@ -111,7 +112,7 @@ export function EntryHistory({ id }: { id: bigint }) {
           </p>
         ))}
         {reversible && !reversal && <Reverser entry={reversible} />}
-        {rows && <Versions rows={rows} facts={facts} name={`entry-${id}`} statement={statement} />}
+        {rows && <Versions rows={rows} facts={facts} name={`entry-${id}`} table={sql`entries`} id={id} />}
       </Stamp>
     </Page>
   );
@@ -130,21 +131,30 @@ export function FundHistory({ id }: { id: bigint }) {
   return (
     <Page title={`Fund ${id}`} back={[`#/fund/${id}`, "Statement"]} share={useCell(route)}>
       <Stamp of={history}>
-        {rows && <Versions rows={rows} facts={facts} name={`fund-${id}`} statement={statement} />}
+        {rows && <Versions rows={rows} facts={facts} name={`fund-${id}`} table={sql`funds`} id={id} />}
       </Stamp>
     </Page>
   );
 }
 
 /** `rows` are newest first. */
-function Versions<Row extends Traced>(props: { rows: Row[]; facts(row: Row): Facts; name: string; statement: Sql }) {
-  const { rows, facts, name, statement } = props;
+function Versions<Row extends Traced>(props: {
+  rows: Row[];
+  facts(row: Row): Facts;
+  name: string;
+  table: Sql;
+  id: bigint;
+}) {
+  const { rows, facts, name, table, id } = props;
+  const saved = async (signal: AbortSignal) => ({
+    statement: ledger.everyVersion(table, id, (await columnsOf(table, signal)).savedName),
+  });
   if (!rows.length) return <p class="card empty">The ledger has never held a row with this number.</p>;
   return (
     <section>
       <div class="heading">
         <h2>History</h2>
-        <SaveButton name={`openhand-${name}-history`} what="Every version of this row" saved={() => ({ statement })} />
+        <SaveButton name={`openhand-${name}-history`} what="Every version of this row" saved={saved} />
       </div>
       <ol class="card timeline">
         {rows.flatMap((row, n) => {
