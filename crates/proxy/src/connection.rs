@@ -13,7 +13,7 @@ use super::{
     session::{Portal, Progress, Session},
     settings::Settings,
     types::{self, Field, Row, binary},
-    wire::Wire,
+    wire::{Unreadable, Wire},
 };
 use bytes::BytesMut;
 use pgwire::messages::{
@@ -58,7 +58,16 @@ impl Connection<'_> {
         // After an error, the extended protocol drops all that was sent on the strength of what failed.
         let mut is_skipping = false;
         loop {
-            match self.wire.receive()? {
+            let request = match self.wire.receive()? {
+                Ok(request) => request,
+                Err(_) if is_skipping => continue,
+                Err(unreadable) => {
+                    is_skipping = !unreadable.is_simple_query;
+                    self.refuse(unreadable)?;
+                    continue;
+                }
+            };
+            match request {
                 Request::Terminate(_) => return Ok(()),
                 Request::Sync(_) => {
                     is_skipping = false;
@@ -85,6 +94,13 @@ impl Connection<'_> {
                 }
             }
         }
+    }
+
+    fn refuse(&mut self, Unreadable { is_simple_query, text, problem }: Unreadable) -> Checked<()> {
+        let _ = (self.session.statements.remove(""), self.session.take_portal(""));
+        self.session.abandon(statements(&text).map(|(_, sql)| sql));
+        self.report(Err(problem));
+        if is_simple_query { self.ready() } else { Ok(()) }
     }
 
     fn ready(&mut self) -> Checked<()> {

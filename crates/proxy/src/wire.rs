@@ -10,6 +10,8 @@ use std::{
 
 /// Room for a script of several statements of the greatest length.
 const MESSAGE_BYTES_MAX: usize = 4 * troth_sql::TEXT_BYTES_MAX;
+/// PostgreSQL's limit. A longer message is taken for a broken stream.
+const SKIPPED_BYTES_MAX: usize = 1 << 30;
 /// PostgreSQL's limit. The first four letters of an HTTP request, read as a length, are far beyond it.
 const OPENING_BYTES_MAX: usize = 10_000;
 const UNSENT_BYTES_MAX: usize = 64 << 10;
@@ -24,6 +26,15 @@ pub struct Wire {
     failure: Option<Problem>,
 }
 
+/// A message that has arrived whole, so that the connection can go on. If it ended, psql would connect again and run
+/// the rest of a transaction outside it.
+pub struct Unreadable {
+    pub is_simple_query: bool,
+    /// As much as can be made of its statements.
+    pub text: String,
+    pub problem: Problem,
+}
+
 impl Wire {
     pub fn new(socket: TcpStream) -> Self {
         Self { socket: BufReader::new(socket), unsent: BytesMut::new(), is_broken: false, failure: None }
@@ -35,11 +46,11 @@ impl Wire {
 
     /// A message from before the session has started, which has no letter to name its kind.
     pub fn opening(&mut self) -> Checked<BytesMut> {
-        self.frame(0, OPENING_BYTES_MAX)
+        Ok(self.frame(0, OPENING_BYTES_MAX)?.0)
     }
 
     /// After an error, the connection is of no more use.
-    pub fn receive(&mut self) -> Checked<Request> {
+    pub fn receive(&mut self) -> Checked<Result<Request, Unreadable>> {
         self.failure.clone().map_or(Ok(()), Err)?;
         self.next_request().map_err(|problem| self.give_up(problem))
     }
@@ -49,21 +60,34 @@ impl Wire {
         self.failure.insert(problem).clone()
     }
 
-    fn next_request(&mut self) -> Checked<Request> {
-        let mut frame = self.frame(1, MESSAGE_BYTES_MAX)?;
-        // `pgwire` would replace what is not UTF-8, and a write would keep that for good.
-        let texts = match frame[0] {
-            b'Q' => 1,
-            b'P' => 2,
-            _ => 0,
+    fn next_request(&mut self) -> Checked<Result<Request, Unreadable>> {
+        let kind = io::BufRead::fill_buf(&mut self.socket).ok().and_then(|next| next.first().copied());
+        let (texts, bytes_max) = match kind {
+            Some(b'Q') => (1, SKIPPED_BYTES_MAX),
+            Some(b'P') => (2, SKIPPED_BYTES_MAX),
+            Some(b'B') => (0, SKIPPED_BYTES_MAX),
+            _ => (0, MESSAGE_BYTES_MAX),
         };
-        let mut parts = frame[5..].split_inclusive(|&byte| byte == 0);
-        if !(0..texts).all(|_| parts.next().is_some_and(|text| text.ends_with(&[0]) && str::from_utf8(text).is_ok())) {
-            return Err(Problem::new("22021", "the statement is not text in UTF-8"));
+        let (mut frame, length) = self.frame(1, bytes_max)?;
+        let parts = Vec::from_iter(frame[5..].split_inclusive(|&byte| byte == 0).take(texts));
+        // `pgwire` would replace what is not UTF-8, and a write would keep that for good.
+        let is_text = |text: &&[u8]| text.ends_with(&[0]) && str::from_utf8(text).is_ok();
+        let problem = if length > MESSAGE_BYTES_MAX {
+            Some(Problem::new("54000", format!("a message may have {MESSAGE_BYTES_MAX} bytes, and this has {length}")))
+        } else {
+            (parts.len() < texts || !parts.iter().all(is_text))
+                .then(|| Problem::new("22021", "the statement is not text in UTF-8"))
+        };
+        if let Some(problem) = problem {
+            let text = String::from_utf8_lossy(parts.last().unwrap_or(&&[][..])).trim_end_matches('\0').into();
+            return Ok(Err(Unreadable { is_simple_query: kind == Some(b'Q'), text, problem }));
         }
         let mut context = DecodeContext::default();
         (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
-        Request::decode(&mut frame, &context).map_err(Problem::protocol)?.ok_or_else(|| Problem::protocol("too short"))
+        Request::decode(&mut frame, &context)
+            .map_err(Problem::protocol)?
+            .map(Ok)
+            .ok_or_else(|| Problem::protocol("too short"))
     }
 
     /// Whether Sync comes next. A client must send that or Flush before it waits, so it is safe to wait for either.
@@ -96,7 +120,8 @@ impl Wire {
         io::BufRead::fill_buf(&mut self.socket).is_ok_and(|next| next.first() == Some(&b'H'))
     }
 
-    fn frame(&mut self, letters: usize, bytes_max: usize) -> Checked<BytesMut> {
+    /// Returns the message and its stated length. What is beyond [`MESSAGE_BYTES_MAX`] is read and dropped.
+    fn frame(&mut self, letters: usize, bytes_max: usize) -> Checked<(BytesMut, usize)> {
         let gone = |error| Problem::protocol(format!("no whole message came: {error}"));
         let mut frame = BytesMut::zeroed(letters + 4);
         self.socket.read_exact(&mut frame).map_err(gone)?;
@@ -104,9 +129,11 @@ impl Wire {
         if !(4..=bytes_max).contains(&length) {
             return Err(Problem::protocol(format!("a message takes 4 to {bytes_max} bytes, and not {length}")));
         }
-        frame.resize(letters + length, 0);
+        frame.resize(letters + length.min(MESSAGE_BYTES_MAX), 0);
         self.socket.read_exact(&mut frame[letters + 4..]).map_err(gone)?;
-        Ok(frame)
+        let mut excess = (&mut self.socket).take(length.saturating_sub(MESSAGE_BYTES_MAX) as u64);
+        io::copy(&mut excess, &mut io::sink()).map_err(gone)?;
+        Ok((frame, length))
     }
 
     /// A failure shows at the next [`Self::flush`].
@@ -138,7 +165,7 @@ fn a_sync_that_has_arrived_is_seen_wherever_the_buffer_ends() {
         while wire.socket().peek(&mut vec![0; sent.len()]).unwrap() < sent.len() {
             std::thread::yield_now();
         }
-        assert!(wire.receive().is_ok());
+        assert!(matches!(wire.receive(), Ok(Ok(_))));
         assert!(wire.is_at_sync(), "{buffered}");
     }
 }

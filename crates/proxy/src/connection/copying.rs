@@ -34,7 +34,7 @@ impl Connection<'_> {
         self.wire.flush()?;
         let mut data = Vec::new();
         loop {
-            match self.wire.receive()? {
+            match self.wire.receive()?.map_err(|unreadable| self.wire.give_up(unreadable.problem))? {
                 Request::CopyData(part) if data.len() + part.data.len() > DATA_BYTES_MAX => {
                     return Err(transaction::too_large());
                 }

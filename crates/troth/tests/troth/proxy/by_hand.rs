@@ -110,7 +110,23 @@ fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
             ],
             "C(INSERT 0 1) E(22003) Z(I) T C(SELECT 0) Z(I)",
         ),
-        (vec![message(b'Q', &[b"UPDATE funds SET name = '\xff'\0"])], "E(22021)"),
+        (vec![message(b'Q', &[b"UPDATE funds SET name = '\xff'\0"])], "E(22021) Z(I)"),
+        // The connection outlasts a message that cannot be read, so that the rest of its transaction fails.
+        (
+            vec![
+                query("BEGIN"),
+                message(b'Q', &[b"SELECT 'Jos\xe9'\0"]),
+                query("DELETE FROM funds"),
+                query("ROLLBACK"),
+            ],
+            "C(BEGIN) Z(T) E(22021) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)",
+        ),
+        (vec![message(b'Q', &[b"BEGIN; SELECT '\xe9'\0"]), query("DELETE FROM funds")], "E(22021) Z(E) E(25P02) Z(E)"),
+        (vec![message(b'P', &[b"\0SELECT '\xe9'\0\0\0"]), run(&insert(23)), sync()], "E(22021) Z(I)"),
+        (
+            vec![query("BEGIN"), query(&" ".repeat(5 << 20)), query("DELETE FROM funds")],
+            "C(BEGIN) Z(T) E(54000) Z(E) E(25P02) Z(E)",
+        ),
         (vec![b"Q\x7f\xff\xff\xff".into()], "E(08P01)"),
     ];
     for (messages, told) in &stories {
