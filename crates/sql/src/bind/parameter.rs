@@ -66,6 +66,12 @@ fn as_parameter(kind: &Kind) -> Kind {
 }
 
 impl Binder<'_> {
+    /// Whether NULL stands for a parameter's value, which may yet decide what servers can work out. The statement is then only
+    /// being described, and is bound again before it runs.
+    pub(super) fn lacks_values(&self) -> bool {
+        self.unbound.is_some_and(|unbound| !unbound.0.borrow().is_empty())
+    }
+
     pub(super) fn parameter(&self, number: usize, hint: &Kind, span: Span) -> Checked<Typed> {
         let (datum, mut settled) = match self.unbound {
             Some(unbound) => (&Datum::Null, Some(unbound.meets(number, hint, span)?)),

@@ -131,6 +131,7 @@ impl<'a> Binder<'a> {
         let Some(filter) = filter else { return Ok(Condition::TRUE) };
         self.lowering()
             .for_scan(&for_servers(self.condition(filter)?), self.dialect)
+            .or_else(|| self.lacks_values().then_some(Condition::Or(Vec::new())))
             .ok_or_else(|| beyond_servers(filter.span))
     }
 
@@ -161,7 +162,10 @@ impl<'a> Binder<'a> {
         if let Formula::Constant(constant) = &formula {
             return self.fitting(constant, column, *span).map(Expression::Value);
         }
-        self.lowering().assignment(formula, &column.kind).ok_or_else(|| beyond_servers(*span))
+        let lowered = self.lowering().assignment(formula, &column.kind);
+        lowered
+            .or_else(|| self.lacks_values().then_some(Expression::Value(Value::Null)))
+            .ok_or_else(|| beyond_servers(*span))
     }
 
     pub(super) fn fitting(

@@ -176,7 +176,9 @@ impl Binder<'_> {
             offset.interval().map_or(*offset >= 0.into(), |by| by.months >= 0 && by.days >= 0 && by.micros >= 0)
         };
         match self.blank().integer(written, &widest)? {
-            Formula::Constant(offset) if is_distance(&offset) => Ok(side(offset)),
+            Formula::Constant(offset) if is_distance(&offset) || offset.is_null() && self.lacks_values() => {
+                Ok(side(offset))
+            }
             _ => Err(written
                 .span
                 .mistake("this is not a distance", "write a constant of 0 or more")

@@ -41,3 +41,23 @@ fn an_update_does_not_reach_a_row_that_is_inserted_later() {
     let said = run(&["BEGIN", "UPDATE t SET n = 0 WHERE id > 0", INSERT, "SELECT n FROM t WHERE id = 2"]);
     assert_ne!(said.out, "0\n", "TB9: that row has never had this value");
 }
+
+#[test]
+fn a_parameter_runs_wherever_its_value_would_as_a_literal() {
+    let site = site_on("CREATE TABLE t (id INT PRIMARY KEY, due DATE, at TIMESTAMPTZ)");
+    let proxy = Proxy::start(&site, &KEY);
+    proxy.psql("INSERT INTO t VALUES (1, '2026-01-01', '2026-01-01')").ok();
+    let execute = |kind, value, sql| proxy.psql(&format!("PREPARE p ({kind}) AS {sql}; EXECUTE p ({value})"));
+    let upsert = "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET at = now() + $1 RETURNING id";
+    for (kind, value, sql, shown) in [
+        ("int", "30", "UPDATE t SET due = due + $1 RETURNING due", "2026-01-31"),
+        ("int", "2", "UPDATE t SET at = at + $1 * interval '1 day' RETURNING at", "2026-01-03 00:00:00+00"),
+        ("text", "'day'", "DELETE FROM t WHERE date_trunc($1, at) = '2026-01-01'", "DELETE 0"),
+        ("text", "'month'", "UPDATE t SET id = 1 WHERE date_trunc($1, at) = '2026-01-01'", "UPDATE 1"),
+        ("interval", "'1 day'", upsert, "1"),
+        ("int", "6", "SELECT sum(id) OVER (ORDER BY id ROWS $1 PRECEDING) FROM t", "1"),
+    ] {
+        assert_eq!(execute(kind, value, sql).ok().lines().nth(1), Some(shown), "{sql}");
+    }
+    assert!(execute("interval", "'1 month'", "UPDATE t SET at = at + $1").err.contains("servers cannot work this out"));
+}
