@@ -12,6 +12,7 @@ pub mod overflow;
 
 use backlog::{Backlog, Pace};
 use foldhash::HashMap;
+use holding_back::{may_only_govern, only_governs};
 use overflow::{Overflow, UNORDERED_BYTES_MAX, kept_bytes};
 use parking_lot::Mutex;
 use std::{
@@ -82,6 +83,8 @@ struct Lane {
     /// The arrivals of those that it has gossiped, and their [`kept_bytes`].
     told: BTreeSet<u64>,
     told_bytes: usize,
+    /// While its member is held back, the arrivals of those that may still be proposed.
+    governing: BTreeSet<u64>,
     bytes: usize,
     /// What came in lately. Room alone would not bound gossip, since transactions that expire at once free theirs.
     intake: usize,
@@ -170,7 +173,11 @@ impl Mempool {
         let bytes = (queue.lane_bytes_per_s as f64 * TICK.as_secs_f64()) as usize;
         let late = queue.last_late();
         queue.pace.tick();
-        for lane in queue.lanes.values_mut() {
+        for (&signer, lane) in &mut queue.lanes {
+            // Its writes wait on purpose. If that counted as a backlog, its revocations and votes would be refused too.
+            if may_only_govern(&queue.held_back, signer) {
+                lane.backlog = Backlog::default();
+            }
             lane.backlog.tick(lane.by_arrival.len(), lane.holds_any_up_to(late));
             lane.intake = lane.intake.saturating_sub(bytes);
         }
@@ -454,6 +461,9 @@ impl Queue {
         let lane = self.lanes.entry(signer).or_default();
         lane.bytes += transaction.bytes().len();
         lane.by_arrival.insert(arrival, transaction.clone());
+        if may_only_govern(&self.held_back, signer) && only_governs(transaction) {
+            lane.governing.insert(arrival);
+        }
         self.bytes_free -= transaction.bytes().len();
         self.places.insert(transaction.id(), (signer, arrival));
     }
@@ -481,6 +491,7 @@ impl Queue {
         let (signer, arrival) = self.places.remove(&id)?;
         let lane = self.lanes.get_mut(&signer)?;
         lane.ungossiped.remove(&arrival);
+        lane.governing.remove(&arrival);
         let transaction = lane.by_arrival.remove(&arrival)?;
         if lane.told.remove(&arrival) {
             lane.told_bytes -= kept_bytes(&transaction);
