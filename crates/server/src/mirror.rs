@@ -17,6 +17,7 @@ mod puller;
 mod race;
 mod readings;
 mod spool;
+mod turns;
 mod upstreams;
 mod writes;
 

@@ -4,21 +4,17 @@
 //! If the upstreams will not take a write, its client is refused too, and not left waiting for a receipt.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
-use tokio::{
-    sync::{Semaphore, mpsc},
-    time::timeout,
-};
+use tokio::{sync::mpsc, time::timeout};
 use troth_client::{Fault, LightClient, Limits, Outcome, Servers, Sighting};
 use troth_model::{SignedTransaction, TransactionId};
 
-use super::{Upstreams, upstreams::UpstreamSelector};
+use super::{Upstreams, turns::Turns, upstreams::UpstreamSelector};
 use crate::sockets;
 use troth_node::{
     Service,
@@ -35,11 +31,8 @@ pub async fn relay(
     mut news: mpsc::Receiver<SignedTransaction>,
     sockets_max: usize,
 ) {
-    // A write may be sent to every upstream at once. One member may have half of the turns, so that it cannot shut others out.
-    let at_once = (sockets::for_writes().min(sockets_max) / upstreams.count()).max(2);
-    let (turns, mut turns_by_member) = (Arc::new(Semaphore::new(at_once)), BTreeMap::new());
-    // Each of a member's two lanes leaves one of those to the other, so a stolen staff key cannot hold up its revocation.
-    let (lane_turns_max, mut turns_by_lane) = ((at_once / 2 - 1).max(1), BTreeMap::new());
+    // A write may be sent to every upstream at once.
+    let mut turns = Turns::new(sockets::for_writes().min(sockets_max) / upstreams.count());
     let limits = Limits { timeout: TRYING_TIME, ..Limits::default() };
     // A client for each write, since replies to one client overtake each other. They share a reading, and whom to ask first.
     let (clock, reliable) =
@@ -54,15 +47,9 @@ pub async fn relay(
             }
             Some(transaction) = news.recv() => transaction,
         };
-        let signer = mempool.signer_of(transaction.id());
-        let lane_turns =
-            turns_by_lane.entry(signer).or_insert_with(|| Arc::new(Semaphore::new(lane_turns_max))).clone();
-        let member = signer.map(|signer| signer.member);
-        let own_turns = turns_by_member.entry(member).or_insert_with(|| Arc::new(Semaphore::new(at_once / 2))).clone();
-        let (upstreams, turns) = (upstreams.clone(), turns.clone());
+        let (upstreams, turn) = (upstreams.clone(), turns.take(mempool.signer_of(transaction.id())));
         let (clock, reliable, service, mempool) = (clock.clone(), reliable.clone(), service.clone(), mempool.clone());
         tokio::spawn(async move {
-            let turn = async { (lane_turns.acquire().await, own_turns.acquire().await, turns.acquire().await) };
             let Ok(_turn) = timeout(TRYING_TIME, turn).await else {
                 mempool.remove([&transaction]);
                 return service.intake.turn_away(transaction.id());

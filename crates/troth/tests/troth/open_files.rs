@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::runtime::Runtime;
-use troth_model::{SecretKey, SignedTransaction, Submission};
+use troth_model::{PublicKey, SecretKey, SignedTransaction, Submission};
 
 use crate::{
     harness::{Site, until},
@@ -73,7 +73,7 @@ fn one_members_writes_leave_a_mirror_its_files_and_room_for_other_members() {
     let mut site = Site::openhand(4);
     let (key, mirror) = (site.key(), url(&site, 4));
     let (flood, listen) = (writes_by(&site, &key, 600), mirror.trim_start_matches("http://"));
-    let held = start_mirror_with_stuck_writes(&mut site, &key);
+    let held = start_mirror_with_stuck_writes(&mut site, vec![key.public()]);
     let files = format!("/proc/{}/fd", site.read("net/mirror-4/pid").trim());
 
     for some in flood.chunks(20) {
@@ -99,11 +99,26 @@ fn a_staff_keys_writes_do_not_hold_up_its_revocation_at_a_mirror() {
     let key = SecretKey::from_hex(&site.read("ana.key")).unwrap();
     // With its limit on files, the mirror passes on 53 writes of a member at once.
     let flood = writes_by(&site, &key, 60);
-    let held = start_mirror_with_stuck_writes(&mut site, &key);
+    let held = start_mirror_with_stuck_writes(&mut site, vec![key.public()]);
     let _sockets = Vec::from_iter(flood.iter().map(|one| send(mirror.trim_start_matches("http://"), one)));
     until("the mirror has taken them", || status(&site, 4)["pending"] == flood.len());
     site.sql_with(&["--server", &mirror, "--timeout", "8"], &format!("REVOKE KEY '{staff}'")).expect("committed");
     assert!(held.try_recv().is_ok(), "none of the flood was passed on");
+}
+
+#[test]
+fn nor_do_the_writes_of_two_members_hold_up_a_thirds() {
+    let mut site = Site::openhand(4);
+    let (keys, mirror) =
+        ([site.key(), SecretKey::from_hex(&site.read("net/keys/charity-3.key")).unwrap()], url(&site, 4));
+    let flood = keys.each_ref().map(|key| writes_by(&site, key, 55)).concat();
+    let _held = start_mirror_with_stuck_writes(&mut site, keys.iter().map(SecretKey::public).collect());
+    for (some, sent) in flood.chunks(55).zip([55, 110]) {
+        let _sockets = Vec::from_iter(some.iter().map(|one| send(mirror.trim_start_matches("http://"), one)));
+        until("the mirror has taken them", || status(&site, 4)["pending"] == sent);
+    }
+    let options = ["--server", &mirror, "--key", "net/keys/charity-2.key", "--timeout", "8"];
+    site.sql_with(&options, "INSERT INTO funds (id, charity) VALUES (20, 2)").expect("committed");
 }
 
 fn writes_by(site: &Site, key: &SecretKey, count: u128) -> Vec<Submission> {
@@ -114,15 +129,15 @@ fn writes_by(site: &Site, key: &SecretKey, count: u128) -> Vec<Submission> {
     }))
 }
 
-/// Starts mirror 4. Its upstream answers no write of `key`, as if those stood in a long queue, and the result hears of each.
-fn start_mirror_with_stuck_writes(site: &mut Site, key: &SecretKey) -> mpsc::Receiver<mpsc::Sender<()>> {
-    let (voter, mirror, signer, (holds, held)) = (url(site, 0), url(site, 4), key.public(), mpsc::channel());
+/// Starts mirror 4. Its upstream answers no write of the `stuck` keys, as if those stood in a long queue, and the result hears of each.
+fn start_mirror_with_stuck_writes(site: &mut Site, stuck: Vec<PublicKey>) -> mpsc::Receiver<mpsc::Sender<()>> {
+    let (voter, mirror, (holds, held)) = (url(site, 0), url(site, 4), mpsc::channel());
     let network = site.network().id;
     let signer_of = move |body: &[u8]| {
         SignedTransaction::decode(network, &Submission::decode(body).unwrap().transaction).unwrap().signer()
     };
     let upstream = relay(move |request| {
-        if request.target.starts_with("/v1/submit") && signer_of(&request.body) == signer {
+        if request.target.starts_with("/v1/submit") && stuck.contains(&signer_of(&request.body)) {
             let (hold, released) = mpsc::channel::<()>();
             holds.send(hold).ok()?;
             released.recv().ok()?;
