@@ -152,3 +152,19 @@ fn a_damaged_log_leaves_nothing_behind() {
     until_ready(&site, 3);
     assert!(!site.path("net/server-3/data/kept-1").exists(), "G58: only an operator frees that room");
 }
+
+#[test]
+#[should_panic(expected = "TC3:")]
+fn a_network_file_of_the_first_history_calls_no_backup_damaged() {
+    let mut site = with_a_copy();
+    crate::governance::pass(&site, &crate::epochs::same_rules());
+    wait_for_blocks(&site, 4);
+    site.write("today.json", site.run(&["cluster", "export", "--network", "net/network.json"]).stdout.as_str());
+    let last = status(&site, 0)["height"].as_u64();
+    site.kill([0]);
+    start_from_the_copy(&mut site);
+    until("the second history is longer", || status(&site, 0)["height"].as_u64() > last);
+    troth(&site, "backup take backup --network net/network.json");
+    let checked = site.run(&["backup", "check", "backup", "--network", "today.json"]);
+    assert!(!checked.stderr.contains("damaged"), "TC3: {}", checked.stderr);
+}

@@ -1,0 +1,13 @@
+# TC3: a `network.json` outlives its history
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A file was exported after a change of epoch, and the network then started again from a backup of before that change. With that file, queries called honest servers liars, `backup take` failed, and `backup check` called a sound backup damaged. `cluster export` copied the old proof into the new file.
+
+**Cause.** The proofs in the file are trusted like the founding, and whatever conflicts with them is reported as a lie or as damage. This is the side of O9 that clients and backups see.
+
+**What was done.** The guide now says to go back to an older file.
+
+**Why it stays.** A client must not fall back to the founding by itself, since the proofs in its file are what protects it from retired keys. `backup check` could verify from the founding only to choose its words, and `take` and `export` could compare the file's last proof with the servers' header. That would mend the reports but not the refusals, and was not built.
+
+**Test.** `a_network_file_of_the_first_history_calls_no_backup_damaged` is expected to fail.
