@@ -100,8 +100,7 @@ fn a_staff_keys_writes_do_not_hold_up_its_revocation_at_a_mirror() {
     // With its limit on files, the mirror passes on 53 writes of a member at once.
     let flood = writes_by(&site, &key, 60);
     let held = start_mirror_with_stuck_writes(&mut site, vec![key.public()]);
-    let _sockets = Vec::from_iter(flood.iter().map(|one| send(mirror.trim_start_matches("http://"), one)));
-    until("the mirror has taken them", || status(&site, 4)["pending"] == flood.len());
+    leave_pending(&site, &flood);
     site.sql_with(&["--server", &mirror, "--timeout", "8"], &format!("REVOKE KEY '{staff}'")).expect("committed");
     assert!(held.try_recv().is_ok(), "none of the flood was passed on");
 }
@@ -113,12 +112,19 @@ fn nor_do_the_writes_of_two_members_hold_up_a_thirds() {
         ([site.key(), SecretKey::from_hex(&site.read("net/keys/charity-3.key")).unwrap()], url(&site, 4));
     let flood = keys.each_ref().map(|key| writes_by(&site, key, 55)).concat();
     let _held = start_mirror_with_stuck_writes(&mut site, keys.iter().map(SecretKey::public).collect());
-    for (some, sent) in flood.chunks(55).zip([55, 110]) {
-        let _sockets = Vec::from_iter(some.iter().map(|one| send(mirror.trim_start_matches("http://"), one)));
-        until("the mirror has taken them", || status(&site, 4)["pending"] == sent);
-    }
+    leave_pending(&site, &flood);
     let options = ["--server", &mirror, "--key", "net/keys/charity-2.key", "--timeout", "8"];
     site.sql_with(&options, "INSERT INTO funds (id, charity) VALUES (20, 2)").expect("committed");
+}
+
+/// Sends them one by one, since mirror 4 has so few files that it may close some of a burst of connections unread.
+fn leave_pending(site: &Site, writes: &[Submission]) {
+    for (count, write) in (1..).zip(writes) {
+        let (_socket, began) = (send(url(site, 4).trim_start_matches("http://"), write), Instant::now());
+        while status(site, 4)["pending"].as_u64() < Some(count) {
+            assert!(began.elapsed().as_secs() < 10, "write {count} is not pending: {}", status(site, 4));
+        }
+    }
 }
 
 fn writes_by(site: &Site, key: &SecretKey, count: u128) -> Vec<Submission> {
