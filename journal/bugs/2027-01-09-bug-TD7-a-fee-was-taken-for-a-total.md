@@ -6,7 +6,7 @@
 
 **Cause.** A date may follow a label, and any one number that was a sum was enough.
 
-**Fix.** That name of a fee is no label. A whole line whose label could be a payee is left out only if its amount is new, and all its numbers are sums. Otherwise it is refused.
+**Fix.** That name of a fee is no label. A whole line whose label could be a payee is left out only if all its numbers are sums, and not just one payment again. Otherwise it is refused.
 
 **Test.** `a_payment_that_is_named_total_is_not_left_out_for_a_chance_sum`.
 

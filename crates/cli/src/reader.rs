@@ -256,7 +256,7 @@ impl<'a> Rows<'a> {
             field.check_column(self.input.is_comma_separated()).with_context(|| format!("column {}", field.column.name))
         };
         self.layout.fields.iter().try_for_each(check)?;
-        self.ids.iter().try_for_each(|ids| ids.joined.check())?;
+        self.ids.iter().filter(|_| self.mapping.options.repeats.is_none()).try_for_each(|ids| ids.joined.check())?;
         if !self.mapping.options.verbatim {
             let names = layout::names_in(&self.input.header);
             header_signs::check(&names, &self.zone_witnesses.rows, &self.layout, self.table, self.mapping)?;

@@ -242,6 +242,7 @@ impl<'a> Matcher<'a> {
         for row in stored.iter().chain(&former).filter(|_| !lines.is_empty()) {
             free.entry(values_in(key, row)).or_default().push(meaning(row));
         }
+        free.retain(|key: &Vec<Value>, _| !key.contains(&Value::Null));
         let mut pairs = Vec::from_iter(lines.into_iter().map(|line| {
             let twin = free.remove(&values_in(key, line.sound())).map(|_| Twin::new(line.sound().into(), 0));
             (line, twin)
@@ -250,6 +251,10 @@ impl<'a> Matcher<'a> {
         for (likeness, is_equal) in self.likenesses().map(|likeness| (likeness, true)).chain(with_other_values) {
             for (line, twin) in pairs.iter_mut().filter(|(_, twin)| twin.is_none()) {
                 let own = values_in(key, line.sound());
+                // Only its values can show that a line with no key is the row whose key is empty text.
+                if !is_equal && own.contains(&Value::Null) {
+                    continue;
+                }
                 let is_twin = |other: &Vec<Value>, versions: &mut Vec<_>| {
                     Likeness::of_values(own.iter().zip(other)) == likeness
                         && versions.contains(&meaning(line.sound())) == is_equal

@@ -24,6 +24,7 @@ static OF_ANOTHER_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
 /// These count for a plain amount only where no other column names its currency.
 static OF_A_SIDE_AMOUNT: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)merchant|fee").expect("the pattern is sound"));
+static FOREIGN: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"(?i)foreign|fremd|fx").expect("the pattern is sound"));
 static AMOUNT: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)amount|value|gross|betrag|montant|importe").expect("the pattern is sound"));
 static CONVERTED: LazyLock<Regex> = LazyLock::new(|| {
@@ -108,7 +109,7 @@ impl CurrencyColumns {
         let follows_another = |column: &Candidate| {
             let before = column.field.checked_sub(1).filter(|&before| before != source).map(|n| name(header, n));
             qualifiers(&column.name).is_empty()
-                && before.is_some_and(|it| AMOUNT.is_match(&it) && OF_ANOTHER_AMOUNT.is_match(&it) && !shares_word(&it))
+                && before.is_some_and(|it| AMOUNT.is_match(&it) && FOREIGN.is_match(&it) && !shares_word(&it))
         };
         filled
             .filter(|it| shares_word(&it.name) || !(OF_ANOTHER_AMOUNT.is_match(&it.name) || follows_another(it)))

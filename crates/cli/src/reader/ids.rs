@@ -3,7 +3,7 @@
 use super::{
     IdFormula,
     counters::Counters,
-    joined::{self, Joined},
+    joined::Joined,
     layout::Layout,
     meaning::{self, Fingerprint, fingerprint},
     options::Action,
@@ -41,18 +41,11 @@ impl Ids {
     pub fn new(formula: IdFormula, layout: &Layout, header: &Record, dir: &Path) -> Result<Self> {
         let sources = layout.id_sources.clone();
         let name = |n| fingerprint(&meaning::tidy(&String::from_utf8_lossy(header.bytes(n))).to_lowercase());
-        let unstored =
+        let unstored: Vec<_> =
             (0..header.len()).filter(|n| !layout.stores(*n) && !sources.contains(n)).map(|n| (n, name(n))).collect();
+        let joined = Joined::new(unstored.iter().map(|&(field, _)| field));
         let occurrences = Counters::new(dir, 1 << 16).context("cannot make a scratch file")?;
-        Ok(Self {
-            formula,
-            origin: Origin::default(),
-            joined: Joined::default(),
-            sources,
-            unstored,
-            occurrences,
-            count: 0,
-        })
+        Ok(Self { formula, origin: Origin::default(), joined, sources, unstored, occurrences, count: 0 })
     }
 
     /// Refuses a record that has nothing to identify it. Its id would be that of any such line in another file.
@@ -73,14 +66,7 @@ impl Ids {
         }
         let text = |field| String::from_utf8_lossy(record.bytes(field));
         if !self.formula.has_reference() {
-            if action.is_some() {
-                return Ok(joined::recurs(&mut self.occurrences, record.part, values)?);
-            }
-            let figures = self.unstored.iter().filter(|&&(n, _)| record.bytes(n).iter().any(u8::is_ascii_digit));
-            let figures = fingerprint(&Vec::from_iter(figures.map(|&(n, _)| meaning::of_cell(&text(n)))));
-            let recurs = joined::recurs(&mut self.occurrences, record.part, fingerprint(&(values, figures)))?;
-            self.joined.see(joined::Line { number: record.line, values, figures, recurs });
-            return Ok(false);
+            return Ok(self.joined.see(&mut self.occurrences, record, values)? && action.is_some());
         }
         let reference = Vec::from_iter(self.sources.iter().map(|&n| meaning::tidy(&text(n))));
         let line = fingerprint(&(&reference, values));

@@ -14,7 +14,8 @@ use std::{array, collections::HashSet};
 use sums::{Figures, Sums, figures, figures_of, net_amount};
 use troth_model::Table;
 use words::{
-    ACCOUNTS_BALANCE, BALANCE, BALANCE_OR_PAYMENT, FEE, GROUPS_TOTAL, LABEL, NO_PAYMENT, PAYEE, REMARK, WEAK_WORD, WORD,
+    ACCOUNTS_BALANCE, BALANCE, BALANCE_OR_PAYMENT, BARE_LABEL, FEE, GROUPS_TOTAL, LABEL, NO_PAYMENT, PAYEE, REMARK,
+    WEAK_WORD, WORD,
 };
 
 const EITHER: &str = "may be data or a row of totals; give --totals keep, and leave out any rows of totals by [except] \
@@ -133,7 +134,7 @@ impl<'a> Tally<'a> {
     }
 
     fn note_opening(&mut self, balance: &[Figures]) {
-        if self.whole[2].rows == 0 {
+        if self.whole[2].rows == 0 && balance.iter().flatten().any(|figure| figure.digits != 0) {
             self.whole[2].add(balance.iter().copied());
         }
     }
@@ -148,7 +149,7 @@ impl<'a> Tally<'a> {
     pub fn judge(&self, fields: &[Field], record: &Record, is_readable: bool, is_last: bool) -> Verdict {
         let mut worded = record.worded_fields().filter(|&field| !record.is_merged(field));
         let label = worded.next().filter(|&field| worded.next().is_none() && LABEL.is_match(record.bytes(field)));
-        let label = label.filter(|&field| !FEE.is_match(record.bytes(field)));
+        let label = label.filter(|&field| !(is_readable && FEE.is_match(record.bytes(field))));
         let find = |words: &Regex| record.filled_fields().find(|&field| words.is_match(record.bytes(field)));
         let has = |words: &Regex| find(words).is_some();
         let balance = find(&BALANCE);
@@ -224,11 +225,11 @@ impl<'a> Tally<'a> {
             }
             _ => {}
         }
-        let is_plain_total = label.is_some_and(|field| record.bytes(field).eq_ignore_ascii_case(b"total"));
+        let is_explained = || self.all_sums().any(|sums| sums.explain(row()));
         let is_totals = match summed_rows {
             0 => false,
-            1 if label.is_none() => has(&GROUPS_TOTAL),
-            1 => is_last && is_plain_total,
+            1 if label.is_none() => has(&GROUPS_TOTAL) && is_explained(),
+            1 => is_last && label.is_some_and(|field| record.bytes(field).eq_ignore_ascii_case(b"total")),
             _ if !self.has_two_sided_row && self.all_sums().any(|sums| sums.are_both_held_by(row())) => true,
             rows => {
                 let has_word = label.is_some() || has(&WORD) || (is_last || !is_sound) && has(&WEAK_WORD);
@@ -241,13 +242,7 @@ impl<'a> Tally<'a> {
         match label {
             None if is_totals && is_sound => Verdict::Either,
             // The label may be a payee's, and only a code or a fee that recurs is a sum.
-            Some(_)
-                if is_sound
-                    && !is_plain_total
-                    && !(is_unusual() && self.all_sums().any(|sums| sums.explain(row()))) =>
-            {
-                Verdict::Either
-            }
+            Some(label) if is_sound && !BARE_LABEL.is_match(record.bytes(label)) && !is_explained() => Verdict::Either,
             _ if is_totals => totals,
             Some(_) if is_readable => Verdict::Either,
             // The label stands in place of a date or a number.

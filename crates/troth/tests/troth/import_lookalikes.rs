@@ -240,3 +240,18 @@ fn a_row_that_was_stored_without_its_merged_cell_needs_an_answer() {
     expect_success(&run(&["--lookalikes", "same"]), &["1 row imported"]);
     assert_eq!(count(&site), 3);
 }
+
+#[test]
+fn a_row_whose_key_is_empty_text_is_taken_only_for_its_own_line() {
+    let site = site("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE");
+    map_id(&site, "id = 'Batch'");
+    let first = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40";
+    expect_success(&import(&site, first, &[]), &["2 rows imported"]);
+    site.sql("UPDATE entries SET id = '' WHERE id IS NULL").expect("committed");
+    let next = format!("{first}\n03/03/2026,,,Tin,3\n04/03/2026,T2,,Card,7");
+    for _finished_or_not in 0..2 {
+        expect_success(&import(&site, &next, &[]), &["2 rows imported"]);
+    }
+    expect_success(&import(&site, "02/03/2026,,,Other,99", &[]), &["1 row imported"]);
+    assert_eq!(count(&site), 5);
+}

@@ -32,6 +32,9 @@ fn a_balance_is_no_gift_however_its_words_are_put_together() {
 #[test]
 fn a_subtotal_between_the_lines_is_no_gift() {
     assert!(stored(&format!("{LINES};November,265.10,50.50;{LINES}")).is_err());
+    for label in ["Total:", "Total for January", "TOTAL 05/01/2027", "Totaal", "Total gifts"] {
+        assert_eq!(stored(&format!("Ann,50,;Bo,5,;{label},55,;Cy,20,;Di,30,;{label},50,")), Ok(4), "{label}");
+    }
     assert!(stored("Smith,5,;Smith Total,5,;Jones,7,").is_err());
     assert_eq!(stored("Ann,10,0.30;Bo,10,0.30;Cy,20,0.60;Di,5,0.15"), Ok(4));
 }
@@ -54,4 +57,11 @@ fn a_zone_is_noticed_however_late_the_summer_begins() {
     };
     assert_eq!(read(""), Ok(150));
     assert!(read("2026-04-05 23:30,BST\n").unwrap_err().contains("says BST"));
+}
+
+#[test]
+fn lines_with_only_a_slight_likeness_to_totals_are_stored() {
+    assert_eq!(stored("Balance b/f,,0;Smith,25.00,;,25.00,"), Ok(2));
+    let file = "memo,kind,n\nCash,4,122\nSunday collection total,4,61\nStamps,9,2\n";
+    assert_eq!(lines::stored(read("id INT PRIMARY KEY DEFAULT 1, memo TEXT, kind INT, n INT", "", file)), Ok(3));
 }

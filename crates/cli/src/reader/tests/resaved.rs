@@ -16,6 +16,7 @@ fn the_overlap_of_joined_exports_is_not_doubled() {
     for parts in [
         ["Ann,5, Bo,7, Cy,2,", "Bo,7, Cy,2, Cy,2,"],
         ["Bo,7, Cy,2, Di,4,", "Ann,5, Bo,7, Cy,2,"],
+        ["Ann,5,1 Bo,7,2 Cy,2,3", "Bo,7,1 Cy,2,2 Di,4,3"],
         ["Bo,7,12 Cy,2,14 Di,4,18", "Ann,5,5 Bo,7,12"],
         ["Ann,5,5 Bo,7,12 Cy,2,14", "Cy,2,14 Di,4,18"],
     ] {
@@ -30,9 +31,14 @@ fn the_overlap_of_joined_exports_is_not_doubled() {
 
 #[test]
 fn equal_gifts_on_two_pages_stay_two() {
-    for parts in [["Ann,3, Gift,5,", "Gift,5, Bo,7,"], ["Gift,5,5 Gift,7,12", "Gift,5,17 Gift,7,24"]] {
+    for parts in [
+        ["Ann,3, Gift,5,", "Gift,5, Bo,7,"],
+        ["Gift,5,5 Gift,7,12", "Gift,5,17 Gift,7,24"],
+        ["Tap,5, Tap,10, Tap,3,", "Tap,20, Tap,10, Tap,5,"],
+    ] {
         assert_eq!(joined("", &parts).0, joined("", &[&parts.join(" ")]).0);
     }
+    assert_eq!(joined("repeats = 'skip'", &["Gift,5,29", "Gift,5,34"]).0.len(), 2);
 }
 
 #[test]
@@ -102,5 +108,6 @@ fn a_card_statement_may_name_the_currencies_of_its_purchases() {
     assert_eq!(read("Account currency,Merchant currency", "GBP,USD", "GBP,GBP"), "1|7.00");
     assert_eq!(read("Payment currency,Fee currency", "GBP,USD", "GBP,GBP"), "1|7.00");
     assert!(read("Currency,Foreign amount", "USD,6.10", "EUR,8.20").contains("may mix"));
+    assert!(read("Target amount,Currency", "6.10,USD", "8.20,EUR").contains("may mix"));
     assert!(read("Merchant currency", "USD", "GBP").contains("may mix"));
 }

@@ -6,6 +6,8 @@ use troth_model::{Decimal, Operator};
 #[derive(Clone)]
 pub struct Sums {
     pub rows: u64,
+    /// How many of them had money going out.
+    debits: u64,
     /// For each field that holds amounts.
     sums: Vec<Figures>,
 }
@@ -15,11 +17,12 @@ pub type Figures = [Decimal; 4];
 
 impl Sums {
     pub fn new(fields: usize) -> Self {
-        Self { rows: 0, sums: vec![[0.into(); 4]; fields] }
+        Self { rows: 0, debits: 0, sums: vec![[0.into(); 4]; fields] }
     }
 
     pub fn add(&mut self, row: impl Iterator<Item = Figures>) {
         self.rows += 1;
+        let row = row.inspect(|[.., debit]| self.debits += u64::from(debit.digits != 0));
         for (sum, figure) in self.sums.iter_mut().flatten().zip(row.flatten()) {
             // No field can hold a sum that overflows, so it does not matter what is kept in its place.
             *sum = sum.apply(Operator::Add, figure).unwrap_or(*sum);
@@ -30,12 +33,12 @@ impl Sums {
         self.sums.iter().zip(row).any(holds_a_sum)
     }
 
-    /// Whether each of the row's amounts is 0 or a sum.
+    /// Whether each of the row's amounts is 0 or a sum. One that only repeats a lone payment is neither.
     pub fn explain(&self, row: impl Iterator<Item = Figures>) -> bool {
-        self.sums
-            .iter()
-            .zip(row)
-            .all(|(sums, own)| own[0].digits == 0 || holds_a_sum((sums, own)) || holds(own[0], sums[1]))
+        self.sums.iter().zip(row).all(|(sums, own @ [net, _, credit, debit])| {
+            let repeats_payment = self.debits == 1 && credit.digits == 0 && debit.digits != 0;
+            !repeats_payment && (net.digits == 0 || holds_a_sum((sums, own)) || holds(net, sums[1]))
+        })
     }
 
     /// Whether the row has both the sum of the money that came in and that of the money that went out.

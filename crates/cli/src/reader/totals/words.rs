@@ -26,6 +26,8 @@ pub static LABEL: LazyLock<Regex> = LazyLock::new(|| {
     let kinds = "grand|overall|net|running|page|day|daily|week|weekly|month|monthly|quarterly|year|yearly|annual";
     regex(&format!(r"^\W* ( (({kinds})\ )? ({WORDS} | {WEAK_WORDS}) | totaa?l\ \w+ ) {PERIOD} $"))
 });
+/// Those of them that have no word which could be part of a name.
+pub static BARE_LABEL: LazyLock<Regex> = LazyLock::new(|| regex(&format!(r"^\W* ({WORDS} | {WEAK_WORDS}) {PERIOD} $")));
 /// How some banks name their own fee.
 pub static FEE: LazyLock<Regex> = LazyLock::new(|| regex(r"^total\ charges\ to\ \d"));
 /// How a spreadsheet names the subtotal of a group.
