@@ -6,8 +6,10 @@
 
 **Cause.** The time is part of a made id. One row that crossed midnight counted as missing, and that hid all the lookalikes, as in TD4.
 
-**Fix.** That of TD4, which also pairs the rows that are a day off.
+**Fix.** With `--time-zone`, each line is also sought as it reads in UTC, and such a row is a lookalike.
 
-**Test.** `import_corrections::lines_are_noticed_once_their_zone_is_given`.
+The first fix was only that of TD4, which pairs rows that are a day off. An independent test of it (TF6) still doubled all 183 lines of an overlap, since round gifts have too few different amounts to tell. TD3's fix had meanwhile sent more files that way.
 
-**Cost, and what is left.** A row that the zone puts outside the file's days is still stored again, and `a_row_that_its_zone_puts_before_the_first_day_is_noticed` is expected to fail. To pair rows of those days too would take a daily fee for the day before's. Reading each line in UTC as well would be exact, and was not tried.
+**Tests.** `lines_are_noticed_once_their_zone_is_given` and `a_row_that_its_zone_puts_before_the_first_day_is_noticed`.
+
+**Cost.** An import with a zone and ids that are made from values reads its period twice. A new line needs `--lookalikes new` if an equal gift was stored exactly the zone's offset apart.

@@ -12,6 +12,7 @@ mod keyless;
 mod ledger;
 mod lookalikes;
 mod migration;
+mod misread;
 mod moves;
 mod overlap;
 mod overtaken;
@@ -29,7 +30,6 @@ mod sender;
 mod snapshot;
 mod source;
 mod split_day;
-mod unmerged;
 mod updated;
 mod window;
 

@@ -193,16 +193,21 @@ impl<'a> Rows<'a> {
         self.flaw.as_ref().map_or(Ok(&self.row), |why| Err(anyhow!("{why:#}")))
     }
 
-    /// If the row is sound and has values from merged cells: the row as the releases that left those empty read it.
-    pub fn take_unmerged_row(&mut self) -> Option<Vec<Value>> {
-        if self.flaw.is_some() || self.record.merged.is_empty() {
+    /// If the row is sound, and differs as earlier releases read it: with merged cells left empty, and with no zone.
+    pub fn take_misread_row(&mut self) -> Option<Vec<Value>> {
+        let has_zone = self.mapping.options.time_zone.is_some() && self.formula().is_some_and(|it| !it.has_reference());
+        if self.flaw.is_some() || self.record.merged.is_empty() && !has_zone {
             return None;
         }
         let merged = Vec::from_iter(self.record.merged.iter().map(|cell| cell.field));
         self.record.unmerge(|_| true);
         let mut row = self.row.clone();
-        for field in self.layout.fields.iter_mut().filter(|field| field.sources.iter().any(|n| merged.contains(n))) {
-            row[field.place] = field.read(&self.record).ok()?;
+        for field in &mut self.layout.fields {
+            if field.sources.iter().any(|n| merged.contains(n)) {
+                row[field.place] = field.read(&self.record).ok()?;
+            } else if let Some(time) = field.time_without_zone(&self.record).filter(|_| merged.is_empty()) {
+                row[field.place] = time;
+            }
         }
         (row != self.row).then_some(row)
     }

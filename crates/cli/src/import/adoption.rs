@@ -57,7 +57,7 @@ struct Lines(Option<(u64, u64)>);
 
 /// Returns all of the file's lines in their order. `revise` may take a line's twin away.
 ///
-/// `suspects` has the rows that equal lines but for their merged cells, or only since an update.
+/// `suspects` has the rows that equal lines but for their merged cells or their zone, or only since an update.
 pub fn adopt(
     overlap: &Overlap,
     suspects: &Matches,

@@ -5,6 +5,7 @@ use super::{
     adoption::adopt,
     keyless,
     lookalikes::Matches,
+    misread,
     overlap::{Overlap, Search},
     pairing::{Answer, Matcher},
     plan::Plan,
@@ -14,7 +15,7 @@ use super::{
     snapshot::{self, Snapshot},
     source::{Line, Source},
     split_day::{Cells, Edges},
-    unmerged, updated,
+    updated,
 };
 use crate::show;
 use anyhow::{Context, Result};
@@ -141,7 +142,7 @@ impl Import<'_> {
         let mut suspects = Matches::new();
         if lookalikes != Some(Answer::New) {
             suspects.extend(updated::stored_rows(snapshot, &overlap, &mut matcher).await?);
-            suspects.extend(unmerged::stored_rows(snapshot, &matcher, self.home).await?);
+            suspects.extend(misread::stored_rows(snapshot, &matcher, self.home).await?);
         }
         let (lines, findings) = match Edges::of(self.table, source)?.filter(|_| split_day != Some(Answer::Same)) {
             None => adopt(&overlap, &suspects, &mut matcher, |_| {}, lookalikes, self.home)?,

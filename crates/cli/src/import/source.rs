@@ -36,7 +36,7 @@ pub struct Input {
 pub struct Source {
     pub lines: Run<Line>,
     /// Those that have values from merged cells, as they are without them.
-    pub unmerged_lines: Run<Line>,
+    pub misread_lines: Run<Line>,
     pub last_line: u64,
     pub unreadable_lines: u64,
     /// Why the end of a record could not be found, so that nothing from there on is among the lines.
@@ -153,7 +153,7 @@ impl Source {
 
         let cannot_copy = || format!("cannot keep a copy of the rows in {}", dir.display());
         let mut spool = Spool::new(dir).with_context(cannot_copy)?;
-        let mut unmerged = Spool::new(dir).with_context(cannot_copy)?;
+        let mut misread = Spool::new(dir).with_context(cannot_copy)?;
         let (mut unreadable_lines, mut shared_references, mut sum) = (0, HashMap::new(), 0u128);
         let mut compared_places = rows.read_places.clone();
         let unreadable_rest = loop {
@@ -180,8 +180,8 @@ impl Source {
             let number = rows.line();
             let line = |row, origin| Line { group: number, number, stage: 0, row, origin };
             spool.push(&line(row, origin)).with_context(cannot_copy)?;
-            if let Some(row) = rows.take_unmerged_row() {
-                unmerged.push(&line(Ok(row), None)).with_context(cannot_copy)?;
+            if let Some(row) = rows.take_misread_row() {
+                misread.push(&line(Ok(row), None)).with_context(cannot_copy)?;
             }
         };
         rows.check_columns()?;
@@ -194,7 +194,7 @@ impl Source {
         let lines = spool.end_run().with_context(cannot_copy)?;
         Ok(Self {
             lines,
-            unmerged_lines: unmerged.end_run().with_context(cannot_copy)?,
+            misread_lines: misread.end_run().with_context(cannot_copy)?,
             last_line,
             unreadable_lines,
             unreadable_rest,

@@ -109,6 +109,12 @@ impl<'a> Field<'a> {
             && matches!(self.text(record), Ok(Some(text)) if text.contains(':') && !time::has_offset(&text))
     }
 
+    /// The instant that it would read in the record without `--time-zone`.
+    pub fn time_without_zone(&self, record: &Record) -> Option<Value> {
+        let text = self.text(record).ok()?.filter(|_| time::is_instant(&self.column.kind))?;
+        time::parse(text.trim(), &self.column.kind, &Options { time_zone: None, ..self.options.clone() }).ok()
+    }
+
     /// Takes note that the record, from which this has just read `value`, is a row.
     pub fn accept(&mut self, record: &Record, value: &Value) {
         let text = |source| record.str(source).unwrap_or_default().trim();

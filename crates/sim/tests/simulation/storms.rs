@@ -109,7 +109,7 @@ fn with_rollbacks_and_reboots_among_12() {
 /// In these storms a validator loses its state before the first block, and the rebooted others wait for it.
 #[test]
 fn a_state_that_is_lost_before_the_first_block_is_fetched() {
-    for seed in [6604, 6730, 6970] {
+    for seed in [6604, 6730, 6970, 20958, 21154] {
         let (counts, _) = storm_of_rollbacks(seed, 4, RestartRule::Kept);
         assert!(counts.contains_key("snapshots"), "{seed}: {counts:?}");
         assert!(counts.keys().any(|what| what.starts_with("recovered within")), "{seed}: {counts:?}");
@@ -120,6 +120,13 @@ fn a_state_that_is_lost_before_the_first_block_is_fetched() {
 #[should_panic(expected = "take no part, although their clocks have been corrected")]
 fn beside_a_stalling_liar_a_restarted_server_votes_within_5_s_of_its_clocks_correction() {
     storm_of_rollbacks(6987, 4, RestartRule::Kept);
+}
+
+/// Two disks go back and a third validator lags, all by two epochs. Only the newcomer offers a state.
+#[test]
+#[should_panic(expected = "the epoch does not end")]
+fn validators_of_an_earlier_epoch_take_the_only_state_that_is_offered() {
+    storm_of_rollbacks(20630, 4, RestartRule::Kept);
 }
 
 /// Without `TROTH_SEEDS` it stops at the first fork. With that, it prints how many of those storms fork.

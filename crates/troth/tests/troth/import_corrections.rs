@@ -54,7 +54,6 @@ fn lines_are_noticed_once_their_zone_is_given() {
 }
 
 #[test]
-#[should_panic(expected = "a line is stored twice")]
 fn a_row_that_its_zone_puts_before_the_first_day_is_noticed() {
     assert_eq!(doubled_by_a_zone(&gifts(7, 5)), 0, "a line is stored twice");
 }
@@ -101,4 +100,13 @@ fn a_rejected_payment_is_tried_again_after_another_accounts_gift() {
     assert_eq!(bad_lines(&import_as("bank", payment)), [2]);
     expect_success(&import_as("cards", "01/03/2026,,,Gift,500"), &[]);
     assert_eq!(import_as("bank", payment).code, 0, "the payment is not tried again");
+}
+
+#[test]
+#[should_panic(expected = "a line is stored twice")]
+fn a_short_overlap_is_noticed_although_it_is_reworded() {
+    let (site, lines) = (bank(), "01/03/2026 09:00,,,Gift Ana,5\n02/03/2026 09:00,,,Gift Bo,7");
+    expect_success(&import(&site, lines, &[]), &["2 rows imported"]);
+    import(&site, &lines.replace("Gift", "Credit"), &["--lookalikes", "same"]);
+    assert_eq!(count(&site), 2, "a line is stored twice");
 }

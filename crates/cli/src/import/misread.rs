@@ -1,4 +1,4 @@
-//! Finds the rows that an earlier release stored without the values of their merged cells.
+//! Finds the rows that an earlier release stored without the values of their merged cells, or with local times as UTC.
 //!
 //! Their ids were made from other values than their lines have today, and they may lie outside the file's period.
 
@@ -13,7 +13,7 @@ use itertools::Itertools;
 use std::path::Path;
 
 pub async fn stored_rows(snapshot: Snapshot<'_>, matcher: &Matcher<'_>, dir: &Path) -> Result<Matches> {
-    let (lines, mut matches) = (&matcher.source.unmerged_lines, Matches::new());
+    let (lines, mut matches) = (&matcher.source.misread_lines, Matches::new());
     let Some(formula) = matcher.source.formula.as_ref().filter(|_| lines.items().next().is_some()) else {
         return Ok(matches);
     };
