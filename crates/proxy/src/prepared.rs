@@ -236,6 +236,14 @@ impl Statements {
         self.by_name.get(name).map(|(statement, _)| statement.clone()).ok_or_else(|| missing(name))
     }
 
+    /// Whether `sql` is an EXECUTE of one that is known to be a query.
+    pub fn executes_query(&self, sql: &str) -> bool {
+        let Ok(Some(Control::Execute { name, .. })) = Words::new(sql).control() else { return false };
+        self.get(&name).is_ok_and(|named| {
+            matches!(named.body, Body::Ledger { is_query: true, .. } | Body::Constants(_) | Body::Local(_))
+        })
+    }
+
     pub fn insert(&mut self, name: String, statement: impl Into<Rc<Prepared>>) -> Checked<()> {
         if name.is_empty() {
             let _ = self.remove("");

@@ -44,6 +44,16 @@ struct Reader {
     has_lost_begin: bool,
     /// The latest run of statements that commit one by one.
     lone: Vec<u64>,
+    conditionals: Vec<Conditional>,
+    has_quit: bool,
+}
+
+/// An `\if` that awaits its `\endif`.
+struct Conditional {
+    /// Whether a transaction may be open if psql takes none of the branches so far.
+    is_open_otherwise: bool,
+    /// Whether an earlier branch may leave one open.
+    is_left_open: bool,
 }
 
 impl PsqlFile {
@@ -79,6 +89,9 @@ impl PsqlFile {
 
 impl Reader {
     fn take_line(&mut self, mut line: &str) {
+        if self.has_quit {
+            return;
+        }
         if let Some(data) = &mut self.data {
             line.hash(data);
             self.data.take_if(|_| line == "\\.");
@@ -111,8 +124,11 @@ impl Reader {
             }
             [name, ..] if is_among(name, "copy") => {
                 self.expect_data_of(command);
-                self.note(BACKSLASH_COPY);
+                if is_copy_from(command) {
+                    self.note(BACKSLASH_COPY);
+                }
             }
+            [name @ ("if" | "elif" | "else" | "endif" | "q" | "quit"), ..] => self.take_branching(name),
             [name, ..] if name.starts_with('g') && name != "getenv" => {
                 self.file.sends_bare_statements = true;
                 self.take_sql(";");
@@ -122,6 +138,26 @@ impl Reader {
         }
         if words.first().is_some_and(|name| DIVERTING.split(' ').any(|listed| listed == *name)) {
             self.lone.clear();
+        }
+    }
+
+    /// A transaction counts as open if it is so on any path through the branches.
+    fn take_branching(&mut self, name: &str) {
+        let is_open = self.is_in_transaction;
+        match (name, self.conditionals.last_mut()) {
+            ("if", _) => self.conditionals.push(Conditional { is_open_otherwise: is_open, is_left_open: false }),
+            ("elif" | "else", Some(conditional)) => {
+                self.is_in_transaction = conditional.is_open_otherwise;
+                conditional.is_left_open |= is_open;
+                conditional.is_open_otherwise &= name == "elif";
+            }
+            ("endif", Some(conditional)) => {
+                self.is_in_transaction |= conditional.is_left_open || conditional.is_open_otherwise;
+                self.conditionals.pop();
+            }
+            ("q" | "quit", Some(_)) => self.is_in_transaction = false,
+            ("q" | "quit", None) => self.has_quit = true,
+            _ => {}
         }
     }
 
@@ -173,6 +209,18 @@ impl Reader {
 pub fn is_followed_by_data(sql: &str) -> bool {
     first_word(sql).eq_ignore_ascii_case("copy")
         && words(sql).any(|word| word.trim_end_matches(';').eq_ignore_ascii_case("stdin"))
+}
+
+fn is_copy_from(command: &str) -> bool {
+    let is_of_query = command.split_whitespace().nth(1).is_some_and(|source| source.starts_with('('));
+    let mut words = command.split(|letter: char| letter.is_whitespace() || ")'\"".contains(letter));
+    !is_of_query && words.any(|word| is_among(word, "from"))
+}
+
+/// Whether a message is one statement that could not be refused before a script's first write or `BEGIN;`.
+pub fn is_inert(text: &str) -> bool {
+    matches!(text, "BEGIN" | "COMMIT" | "ROLLBACK")
+        || is_among(first_word(text), "select set show") && !text.trim_end().trim_end_matches(';').contains(';')
 }
 
 /// A statement with psql's variables in it does not parse.
@@ -260,6 +308,29 @@ mod tests {
         let rolls_back = |text| PsqlFile::read(text).lacks_begin_for("DELETE FROM t WHERE a = 1;");
         assert!(rolls_back("DELETE FROM t WHERE a = :a;\n\\x\nROLLBACK"));
         assert!(!rolls_back("\\set AUTOCOMMIT off\nDELETE FROM t WHERE a = 1;\nROLLBACK;"));
+    }
+
+    #[test]
+    fn a_begin_is_lost_only_if_no_branch_leaves_a_transaction_open() {
+        for (middle, is_lost) in [
+            ("\\if :a\nROLLBACK;\n\\quit\n\\endif", false),
+            ("\\if :a\n\\if :b\nROLLBACK;\n\\q\n\\endif\n\\else\nROLLBACK;\n\\q\n\\endif", false),
+            ("\\if :a\nCOMMIT;\n\\elif :b\nDELETE FROM t; ROLLBACK;\n\\endif", false),
+            ("COMMIT;\n\\q", false),
+            ("\\if :a\nCOMMIT;\n\\else\nROLLBACK;\n\\endif", true),
+            ("\\if :a\n\\q\n\\else\nCOMMIT;\n\\endif", true),
+        ] {
+            let file = PsqlFile::read(&format!("BEGIN;\n{middle}\nDELETE FROM t; ROLLBACK;"));
+            assert_eq!(file.lacks_begin_for("DELETE FROM t;"), is_lost, "{middle}");
+        }
+    }
+
+    #[test]
+    fn an_export_before_a_rollback_holds_no_import_back() {
+        for (copy, is_lost) in [("t to a", false), ("(select * from t) to a", false), ("t(a)FROM'a'", true)] {
+            let file = PsqlFile::read(&format!("\\copy {copy}\nROLLBACK;"));
+            assert_eq!(file.lacks_begin_for("COPY  t FROM STDIN csv"), is_lost, "{copy}");
+        }
     }
 
     #[test]

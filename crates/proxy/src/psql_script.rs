@@ -6,8 +6,9 @@
 
 use crate::{
     peer::{Peer, Program},
+    prepared::Statements,
     problem::{Checked, Problem},
-    psql_file::{PsqlFile, is_execute, is_followed_by_data, is_from_backslash_copy},
+    psql_file::{PsqlFile, is_execute, is_followed_by_data, is_from_backslash_copy, is_inert},
 };
 use std::{cell::OnceCell, fs, os::unix::fs::MetadataExt, path::Path, sync::Arc};
 use troth_sql::Splitter;
@@ -46,6 +47,7 @@ struct State {
 struct OpenFile {
     version: FileVersion,
     is_stdin: bool,
+    is_deleted: bool,
     content: Arc<PsqlFile>,
 }
 
@@ -54,6 +56,8 @@ struct OpenFile {
 enum Source {
     #[default]
     Unknown,
+    /// The search for the client's process is slow, and no message has needed it yet.
+    Deferred,
     /// The value of a `-c`.
     Argument,
     /// A file, or its standard input.
@@ -69,25 +73,33 @@ impl PsqlScript {
     pub fn note_message(&mut self, text: &str, name: &str, may_sign: bool) {
         self.state.is_named_psql |= name == "psql";
         self.state.is_terminated = false;
-        self.state.source = match may_sign.then(|| self.psql()).flatten() {
+        let may_defer = !self.state.is_named_psql && self.program.get().is_none() && is_inert(text);
+        self.state.source = match (may_sign && !may_defer).then(|| self.psql()).flatten() {
+            None if may_defer => Source::Deferred,
             None => Source::Unknown,
             Some(psql) if psql.arguments.iter().any(|argument| argument.ends_with(text)) => Source::Argument,
             Some(_) => Source::Script,
         };
     }
 
-    pub fn check_statements(&mut self, statements: &[&str], may_sign: bool, is_in_transaction: bool) -> Checked<()> {
+    pub fn check_statements(
+        &mut self,
+        statements: &[&str],
+        prepared: &Statements,
+        may_sign: bool,
+        is_in_transaction: bool,
+    ) -> Checked<()> {
         let (source, is_alone) = (self.state.source, statements.len() == 1);
         // A script can join statements by `\;`, but several are far more often those of a `-c`.
-        let may_be_script = source == Source::Script || self.state.is_named_psql && is_alone;
+        let may_be_script = matches!(source, Source::Script | Source::Deferred) || self.state.is_named_psql && is_alone;
         let Some(&last) = statements.last().filter(|_| may_be_script) else { return Ok(()) };
         let mut splitter = Splitter::new();
         splitter.push(last);
         let has_semicolon = splitter.next_statement().is_some();
         self.state.has_sent_semicolon |= has_semicolon;
-        self.state.is_terminated = has_semicolon && !is_from_backslash_copy(last);
+        self.state.is_terminated = has_semicolon && source != Source::Deferred && !is_from_backslash_copy(last);
         if source == Source::Script && !is_in_transaction {
-            self.check_begun(statements)?;
+            self.check_begun(statements, prepared)?;
         }
         if self.state.is_terminated {
             return Ok(());
@@ -117,11 +129,15 @@ impl PsqlScript {
     pub fn check_data(&mut self, data: &[u8]) -> Checked<()> {
         let cut_off = |how| Problem::new("22P04", format!("the data of this COPY {how}, so the script may be cut off"));
         let is_line_end = |byte: &u8| matches!(byte, b'\n' | b'\r');
-        if self.state.is_terminated && !data.last().is_none_or(is_line_end) {
+        let ends_line = data.last().is_none_or(is_line_end);
+        // A shell passes a here-document as a pipe or as a deleted file, and always ends its last line.
+        let is_here_document = |file: &OpenFile| file.is_stdin && file.is_deleted && ends_line;
+        let needs_marker = |file: &OpenFile| !is_here_document(file) && file.content.ends_in(data);
+        if self.state.is_terminated && !ends_line {
             Err(cut_off("ends within a line").hint("if it is whole, add a line end"))
         } else if data.trim_ascii_end().rsplit(is_line_end).next() == Some(b"\\.") {
             Ok(())
-        } else if self.would_send_marker() || self.open_files().iter().any(|file| file.content.ends_in(data)) {
+        } else if self.would_send_marker() || self.open_files().iter().any(needs_marker) {
             Err(cut_off("lacks its end marker").hint("if it is whole, add a line with `\\.`"))
         } else {
             Ok(())
@@ -150,13 +166,16 @@ impl PsqlScript {
     }
 
     /// Takes statements that arrive outside any transaction.
-    fn check_begun(&mut self, statements: &[&str]) -> Checked<()> {
+    fn check_begun(&mut self, statements: &[&str], prepared: &Statements) -> Checked<()> {
         if statements.len() > 1 && statements.iter().any(|sql| troth_sql::boundary(sql).is_some()) {
             return Ok(());
         }
         let mut writes =
             statements.iter().filter(|sql| troth_sql::is_write(sql) || is_followed_by_data(sql) || is_execute(sql));
-        if writes.any(|sql| self.open_files().iter().any(|file| file.content.lacks_begin_for(sql))) {
+        if writes.any(|sql| {
+            self.open_files().iter().any(|file| file.content.lacks_begin_for(sql))
+                && !(is_execute(sql) && prepared.executes_query(sql))
+        }) {
             let problem = "a ROLLBACK, SAVEPOINT or COMMIT follows this write in the script, so its BEGIN may be lost";
             return Err(Problem::new("25P01", problem).hint("add the `BEGIN;`, or remove that statement"));
         }
@@ -193,7 +212,12 @@ impl PsqlScript {
                 let bytes = (about.len() <= FILE_BYTES_MAX).then(|| fs::read(&path))?.ok()?;
                 Some(PsqlFile::read(&String::from_utf8_lossy(&bytes)).into())
             };
-            OpenFile { version, is_stdin: path.ends_with("0"), content: known.or_else(read).unwrap_or_default() }
+            OpenFile {
+                version,
+                is_stdin: path.ends_with("0"),
+                is_deleted: about.nlink() == 0,
+                content: known.or_else(read).unwrap_or_default(),
+            }
         });
         self.state.files = open.collect();
         &self.state.files
@@ -221,4 +245,17 @@ fn a_version_is_known_only_from_a_packages_folder() {
         ["/usr/lib/postgresql/15/bin", "/usr/pgsql-18/bin", "/usr/libexec/postgresql16", "/usr/local/pgsql/bin"];
     let versions = folders.map(|folder| version_at(&Path::new(folder).join("psql")));
     assert_eq!(versions, [Some(15), Some(18), Some(16), None]);
+}
+
+#[test]
+fn a_drivers_process_is_not_looked_for_until_it_may_write() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (socket, _) = listener.accept().unwrap();
+    let mut script = PsqlScript::new(Peer::of(&socket).unwrap());
+    let has_looked = ["SET a = 1;", "BEGIN", "SELECT 1", "COMMIT", "SELECT 1; DELETE FROM t"].map(|text| {
+        script.note_message(text, "", true);
+        script.program.get().is_some()
+    });
+    assert_eq!(has_looked, [false, false, false, false, true]);
 }

@@ -148,7 +148,7 @@ impl<'a> Session<'a> {
     pub fn check_not_cut_off(&mut self, text: &str, statements: &[&str]) -> Checked<()> {
         let may_sign = self.ledger.key().is_ok();
         self.script.note_message(text, self.settings.get("application_name").unwrap_or_default(), may_sign);
-        self.script.check_statements(statements, may_sign, self.transaction.is_block)
+        self.script.check_statements(statements, &self.statements, may_sign, self.transaction.is_block)
     }
 
     /// Starts the statement's timeout, and forgets earlier cancellations.

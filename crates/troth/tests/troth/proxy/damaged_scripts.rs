@@ -240,6 +240,8 @@ fn assert_refused(command: &str, scripts: &[&str]) {
 fn a_cut_is_noticed_under_any_name_and_after_joined_statements() {
     let scripts = ["DELETE FROM funds WHERE id = 7", "UPDATE funds SET budget = 0 \\;\nDELETE FROM funds WHERE id = 7"];
     assert_refused("export PGAPPNAME=nightly; P -f s.sql", &scripts);
+    assert_refused("export PGAPPNAME=nightly; cat s.sql | P", &["SELECT 1;\nDELETE FROM funds WHERE id = 7"]);
+    assert_refused("export PGAPPNAME=nightly; P -1 -f s.sql", &["BEGIN;\nDELETE FROM funds;"]);
 }
 
 #[test]
@@ -299,6 +301,30 @@ fn sound_scripts_run_beside_other_files_and_commands() {
             said.err
         );
     }
+}
+
+#[cfg(target_os = "linux")]
+fn assert_prints(command: &str, script: &str, expected: &str) {
+    let site = Site::openhand(1);
+    let said = psql_by_shell(&site, &Proxy::start(&site, &KEY), command, script);
+    assert_eq!(said.out, expected, "{}", said.err);
+}
+
+/// A shell passes a long here-document as a file that it has deleted.
+#[test]
+#[cfg(target_os = "linux")]
+fn the_rows_of_a_here_document_need_no_marker() {
+    let (command, script) = ("{ rm s.sql; P; } < s.sql", "\\copy funds (id, charity) from stdin csv\n900,1\n");
+    assert_prints(command, script, "COPY 1\n");
+    assert_refused(command, &[script.trim_end()]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_prepared_query_runs_before_a_stray_rollback() {
+    let script = "PREPARE p AS SELECT count(*) FROM funds WHERE id = 900;\nEXECUTE p;\nROLLBACK;";
+    assert_prints("P -f s.sql", script, "PREPARE\n0\nROLLBACK\n");
+    assert_refused("P -f s.sql", &["PREPARE p AS DELETE FROM funds RETURNING id;\nEXECUTE p;\nROLLBACK;"]);
 }
 
 #[test]
