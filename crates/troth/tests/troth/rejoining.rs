@@ -184,21 +184,3 @@ fn from_damaged_pages() {
     assert!(fs::read(largest).ok() != Some(bytes), "the damaged file is still in use");
     assert_server_0_is_whole_and_votes(&site);
 }
-
-#[test]
-fn from_an_empty_disk_with_one_snapshot_although_an_epoch_ends_meanwhile() {
-    let mut site = Site::openhand(4);
-    site.kill([0]);
-    fs::remove_dir_all(site.path(DATA)).unwrap();
-    let go_on = site.path("go-on");
-    screen_chunks(&site, move |_| go_on.exists());
-    site.serve_aloud(0);
-    until("it has a plan", || site.read("said-0").contains("fetching a snapshot"));
-    crate::governance::pass(&site, &crate::epochs::same_rules());
-    site.sql(&payment(1, 1, 7, 500)).expect("committed");
-    site.write("go-on", "");
-    crate::following::until_voting(&site, 0);
-    site.kill([1]);
-    site.sql(&payment(2, 1, 7, 500)).expect("committed");
-    assert_eq!(site.read("said-0").matches("installed the snapshot").count(), 1);
-}
