@@ -6,8 +6,5 @@
 
 **Cause.** Its new state was of an earlier epoch, so it followed the chain before it had made the folder for its log. Back in its role as a validator, it took that for a lost log.
 
-**Fix.** It makes that folder before it follows, as a candidate does. Its vote record decides when it may vote, as before.
-
-**Test.** `troth: rejoining::from_an_empty_disk_with_one_snapshot_although_an_epoch_ends_meanwhile`.
-
-**Cost.** None.
+**A fix that was undone.** 6a3a3aa5 made the log's folder once the fetch had succeeded, and one sync then sufficed. An independent test of it (TG3) found that a validator which was vouched for without its record then entered the new epoch with no snapshot anchor, and voted where it had abstained before.
+No double vote was shown. A needless sync is the lesser harm, so the fix and its test were taken out. The bug is open, and has no expected failure.
