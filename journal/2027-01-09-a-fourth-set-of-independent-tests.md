@@ -69,7 +69,7 @@ All ran on abf95eeb, four at a time on 14 cores. In `partitions`, one call of 62
 | `bare-quorum-reboots` | 995604 | held |
 | `bare-quorum` | 470162 | held |
 | `byzantine-evolution-reboots` | 710687 | held |
-| `byzantine-evolution` | 268510 | **broken** |
+| `byzantine-evolution` | 268510 | **no verdict,** since the checker stopped with an error |
 | `capped-memory` | 504363 | held |
 | `clocks` | 440899 | held |
 | `closed-books-reboots` | 884227 | held |
@@ -95,7 +95,7 @@ All ran on abf95eeb, four at a time on 14 cores. In `partitions`, one call of 62
 | `interrupted-imports-reboots` | 746055 | held |
 | `interrupted-imports` | 494981 | held |
 | `key-scopes-reboots` | 619904 | held |
-| `key-scopes-unbounded` | 116605 | held |
+| `key-scopes-unbounded` | 116605 | failed, as expected |
 | `key-scopes` | 773620 | held |
 | `lost-folders-reboots` | 472500 | held |
 | `lost-folders` | 6790 | held |
@@ -132,7 +132,7 @@ All ran on abf95eeb, four at a time on 14 cores. In `partitions`, one call of 62
 | `twins` | 96821 | held |
 | `two-histories` | 705006 | held |
 | `upgrade-after-crash-reboots` | 386716 | held |
-| `upgrade-after-crash` | 699575 | held |
+| `upgrade-after-crash` | 699575 | failed, as expected |
 | `upgrade-from-copies-reboots` | 396230 | held |
 | `upgrade-from-copies` | 883748 | held |
 | `upgrade-in-turn-reboots` | 56596 | held |
