@@ -22,7 +22,7 @@ The first run also paid for touching the machine's memory for the first time. [E
 
 ## What was chosen
 
-The number of threads in use follows the load, and [connections move](../crates/server/src/http/balancer.rs) between requests.
+The number of threads in use follows the load, and [connections move](../crates/server/src/transport/balancer.rs) between requests.
 Placing only new connections would have been simpler, but a pool that connects while the server is idle would then stay on one thread when it got busy.
 The longer pause was dropped, since it costs 7 ms for 2%.
 

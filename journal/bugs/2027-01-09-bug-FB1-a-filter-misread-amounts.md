@@ -8,6 +8,6 @@
 
 **Fix.** A filter reads a field with `Numbers::read` and `time::parse`, as a stored column does. If the match depends on an option that is missing, the line is bad.
 
-**Test.** `a_filter_reads_an_amount_as_its_column_does` and `a_filter_reads_a_date_as_its_column_does` in `crates/cli/src/reader/tests/signs.rs`. The seeded test `the_table_equals_the_ledger_after_a_spreadsheet_has_saved_its_exports` has this kind too.
+**Test.** `a_filter_reads_an_amount_as_its_column_does` and `a_filter_reads_a_date_as_its_column_does` in `crates/import/src/reader/tests/signs.rs`. The seeded test `the_table_equals_the_ledger_after_a_spreadsheet_has_saved_its_exports` has this kind too.
 
 **Cost, and what is left.** A mapping may now choose other lines of the same file. An import that was begun under the wrong choice says that the file was read differently.

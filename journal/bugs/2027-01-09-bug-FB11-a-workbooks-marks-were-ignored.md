@@ -8,7 +8,7 @@
 
 **Fix.** In xlsx and ods, a CR or DR in a format counts as it does in a text. It needs `--cr` where it turns the sign, since an earlier release stored the other sign under another id. The first fix asked for that under `minus` too, where the sign does not matter. An xlsx format that shows a positive amount with a minus or in brackets makes its line bad. A bare serial in a workbook with another epoch is refused, since it may have been pasted from either system.
 
-**Test.** `a_debit_that_only_its_format_marks_is_not_stored_as_a_credit` and `a_number_of_days_or_seconds_is_not_put_on_another_day` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `a_debit_that_only_its_format_marks_is_not_stored_as_a_credit` and `a_number_of_days_or_seconds_is_not_put_on_another_day` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** The library gives no formats for xls and xlsb, so two small readers now take them from the records of the file. Such a sheet is read once more, and meets the refusals of xlsx. Their test is `the_formats_of_xls_and_xlsb_cells_count_too`, on files that SheetJS and LibreOffice wrote. None that Excel wrote was at hand.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A zone in a time's heading, or in a column whose name speaks of zones, needs `--time-zone`. A column of currencies that is not stored may hold only one. To refuse every such column would refuse ordinary statements, which name the currency of each purchase beside an amount in pounds. So only the column whose name goes best with the amount's counts.
 
-**Test.** `a_zone_in_a_heading_or_in_any_column_of_zones_is_heeded` and `amounts_beside_a_column_of_several_currencies_are_not_stored_as_one` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `a_zone_in_a_heading_or_in_any_column_of_zones_is_heeded` and `amounts_beside_a_column_of_several_currencies_are_not_stored_as_one` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** Abbreviations such as IST name several zones, so the user must still name the zone. One that is not on the reader's list goes unnoticed.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The file is still decoded once, in the stated encoding. It is refused if it has letters beyond ASCII and is valid UTF-8 throughout. Ordinary pairs such as `É’` are the UTF-8 of rare letters, and do not count.
 
-**Test.** `utf_8_under_another_encoding_is_refused` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `utf_8_under_another_encoding_is_refused` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** A file that was joined from exports in two encodings is noticed only if each has kept its header.

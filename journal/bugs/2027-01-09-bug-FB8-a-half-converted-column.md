@@ -8,7 +8,7 @@
 
 **Fix.** A column is refused if just its dates after the 12th are text, unless swapping the others would scatter them. So is one with no fewer texts with a decimal comma than cells that could have been thousands.
 
-**Test.** `a_column_that_a_spreadsheet_has_half_converted_is_refused` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `a_column_that_a_spreadsheet_has_half_converted_is_refused` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** A column that was converted whole leaves no sign. Texts with a decimal point beside number cells are too common to refuse.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Outside `--verbatim`, a record is bad if its first and last lines would be whole rows, and either the quotes stand alone or the rows have bare figures in the same places. A count of separators alone would have refused addresses of two lines.
 
-**Test.** `two_bare_quotes_do_not_swallow_a_line` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `two_bare_quotes_do_not_swallow_a_line` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** The proxy's `COPY` goes on reading such a record as PostgreSQL does.
 

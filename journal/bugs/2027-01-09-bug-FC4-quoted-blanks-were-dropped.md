@@ -8,6 +8,6 @@
 
 **Fix.** Such a line is a row if it fits the table's own columns and the header has no quotes. A writer that quotes its header may quote empty rows too, so there a note names the line.
 
-**Test.** `a_row_of_quoted_blanks_is_stored_or_named` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `a_row_of_quoted_blanks_is_stored_or_named` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** None is known.

@@ -8,6 +8,6 @@
 
 **Fix.** Unix seconds whose day depends on the zone are refused. A new line with merged cells is also sought without them, and a row that is found so is a lookalike.
 
-**Test.** `import_lookalikes::a_row_that_was_stored_without_its_merged_cell_needs_an_answer`, and `a_number_of_days_or_seconds_is_not_put_on_another_day` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `import_lookalikes::a_row_that_was_stored_without_its_merged_cell_needs_an_answer`, and `a_number_of_days_or_seconds_is_not_put_on_another_day` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** A sheet with merged cells costs another scan, of all periods if its dates are merged. The stored rows are not mended.

@@ -8,6 +8,6 @@
 
 **Fix.** A column of currencies that has its own amount does not count for a converted one. None counts for amounts that name their currency, or for a heading such as `Quantity`.
 
-**Test.** `a_column_of_currencies_that_is_not_about_the_stored_number_is_ignored` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `a_column_of_currencies_that_is_not_about_the_stored_number_is_ignored` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** Headings are known by lists of words. An unknown one needs `--skip-column`.

@@ -8,6 +8,6 @@
 
 **Fix.** Whole cells count too. Counting both kinds together caused FD13.
 
-**Test.** `a_column_that_a_spreadsheet_has_half_converted_is_refused` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `a_column_that_a_spreadsheet_has_half_converted_is_refused` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** Such a cell still passes if number cells outnumber the texts.

@@ -8,7 +8,7 @@
 
 **Fix.** Those four forms of a zone are known now.
 
-**Test.** `a_zone_is_told_from_words_that_look_like_one` in `crates/cli/src/reader/tests/signs.rs`.
+**Test.** `a_zone_is_told_from_words_that_look_like_one` in `crates/import/src/reader/tests/signs.rs`.
 
 **Cost, and what is left.** Only a few cities are known. That rest is the known issue G52.
 

@@ -8,7 +8,7 @@
 
 **Fix.** One that as unix seconds is before September 2020 is doubted too.
 
-**Test.** `a_lone_date_without_separators_is_not_taken_for_a_unix_time_of_long_ago` in `crates/cli/src/reader/tests/values.rs`.
+**Test.** `a_lone_date_without_separators_is_not_taken_for_a_unix_time_of_long_ago` in `crates/import/src/reader/tests/values.rs`.
 
 **Cost, and what is left.** This is a partial fix. Up to a quarter of the unix times of our own days fit such a form, so to doubt them would refuse ordinary short files. `a_lone_date_without_separators_is_never_taken_for_a_unix_time` is expected to fail.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The years 1300 to 1499 and 2400 to 2699, and the days that the numbers 1990 to 2060 stand for, need `--gregorian`.
 
-**Test.** `a_year_of_another_calendar_is_not_taken_for_ours` in `crates/cli/src/reader/tests/values.rs`.
+**Test.** `a_year_of_another_calendar_is_not_taken_for_ours` in `crates/import/src/reader/tests/values.rs`.
 
 **Cost, and what is left.** Files that mean such dates need the option.

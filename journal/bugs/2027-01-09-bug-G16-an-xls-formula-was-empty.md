@@ -8,7 +8,7 @@
 
 **Fix.** If every formula of an xls or xlsb sheet is empty, each makes its line bad.
 
-**Test.** `an_xls_formula_that_was_never_computed_is_not_an_empty_cell` in `crates/cli/src/reader/tests/cells.rs`.
+**Test.** `an_xls_formula_that_was_never_computed_is_not_an_empty_cell` in `crates/import/src/reader/tests/cells.rs`.
 
 **Cost, and what is left.** A sheet whose formulas all truly yield empty text must be saved as xlsx. One that mixes computed and uncomputed formulas, or has 0 for them, gives no sign. No xlsb file was tried.
 

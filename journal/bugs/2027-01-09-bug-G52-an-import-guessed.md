@@ -8,7 +8,7 @@
 
 **Fix.** A point before three digits needs `--decimal`, unless commas separate the fields or another value of the column settles it. A year of two digits that would be over five years ahead needs `--years-from`. A repeated time needs `--repeated-hour`.
 
-**Test.** `a_point_before_three_digits_is_settled_by_the_file_or_the_column`, `a_year_of_two_digits_is_not_put_far_in_the_future_unasked`, `a_local_time_that_the_clocks_repeat_needs_an_option` in `crates/cli/src/reader/tests/values.rs`.
+**Test.** `a_point_before_three_digits_is_settled_by_the_file_or_the_column`, `a_year_of_two_digits_is_not_put_far_in_the_future_unasked`, `a_local_time_that_the_clocks_repeat_needs_an_option` in `crates/import/src/reader/tests/values.rs`.
 
 **Cost, and what is left.** Two defaults stay. A time with no offset is UTC without `--time-zone`, and a whole number is in the unit of its column without `multiply`. Nothing in a file contradicts either, so to refuse them would refuse nearly every plain file. `whole_pounds_are_not_stored_as_pence` is expected to fail.
 

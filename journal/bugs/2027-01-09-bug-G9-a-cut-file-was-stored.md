@@ -8,6 +8,6 @@
 
 **Fix.** A last amount or date with no line end is refused if all the values above it end alike and it is shorter.
 
-**Test.** `a_file_that_is_cut_within_its_last_amount_or_date_is_refused` in `crates/cli/src/reader/tests/lines.rs`.
+**Test.** `a_file_that_is_cut_within_its_last_amount_or_date_is_refused` in `crates/import/src/reader/tests/lines.rs`.
 
 **Cost, and what is left.** A whole file that ends in `5` below `20.00` needs a line end. A cut between lines, in a text or in a whole number leaves a file that could be whole, so no fix is possible. `a_file_that_is_cut_within_a_whole_number_is_refused` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** In a workbook with that flag, a formula whose result is 0 or empty makes its line bad. Other results are ones that the program supplied, and are read.
 
-**Test.** `the_zero_that_stands_for_an_uncomputed_formula_is_not_stored` in `crates/cli/src/reader/tests/cells.rs`.
+**Test.** `the_zero_that_stands_for_an_uncomputed_formula_is_not_stored` in `crates/import/src/reader/tests/cells.rs`.
 
 **Cost, and what is left.** A true 0 that such a program supplied is refused too. A spreadsheet that saves the zeros without recalculating removes the only sign.
 To tell that 0 from a result, the reader would have to compute formulas. `an_uncomputed_formula_is_noticed_without_a_mark` is expected to fail.

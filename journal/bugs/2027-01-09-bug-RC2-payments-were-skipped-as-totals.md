@@ -8,6 +8,6 @@
 
 **Fix.** A sound row is left out only if a whole field is a label. With weaker signs it is refused under `--totals skip` too. A settlement, a word such as "sum" in the middle of a file, and an unstored remark beside a payee are no signs. A closing `Balance` is no longer stored. A shorter last amount passes if none above ends in a zero.
 
-**Test.** `a_payment_that_settles_a_sum_or_has_a_remark_is_stored`, `a_dated_line_that_may_be_a_total_is_neither_stored_nor_skipped` and `a_file_that_is_cut_within_its_last_amount_or_date_is_refused` in `crates/cli/src/reader/tests/lines.rs`.
+**Test.** `a_payment_that_settles_a_sum_or_has_a_remark_is_stored`, `a_dated_line_that_may_be_a_total_is_neither_stored_nor_skipped` and `a_file_that_is_cut_within_its_last_amount_or_date_is_refused` in `crates/import/src/reader/tests/lines.rs`.
 
 **Cost, and what is left.** A dated total with no plain label now needs `[except]`, and the cases of U9's test that skipped one now expect a refusal. A nameless last gift of 20 after two of 10 still needs `--totals keep`. A file cut from `20.75` to `20` passes if no amount above ends in a zero, since a whole file can have the same bytes.

@@ -8,6 +8,6 @@
 
 **Fix.** The library gets a copy of the workbook without its drawings.
 
-**Test.** `a_text_box_is_no_part_of_the_ods_cell_that_anchors_it` in `crates/cli/src/reader/tests/cells.rs`.
+**Test.** `a_text_box_is_no_part_of_the_ods_cell_that_anchors_it` in `crates/import/src/reader/tests/cells.rs`.
 
 **Cost, and what is left.** An ods file is unpacked once more, into a scratch file.

@@ -8,6 +8,6 @@
 
 **Fix.** An xls cell with U+FFFD makes its line bad.
 
-**Test.** `an_xls_text_is_read_whole_or_refused` in `crates/cli/src/reader/tests/cells.rs`.
+**Test.** `an_xls_text_is_read_whole_or_refused` in `crates/import/src/reader/tests/cells.rs`.
 
 **Cost, and what is left.** Such a workbook must be saved as xlsx. Only a change in the library could read it.

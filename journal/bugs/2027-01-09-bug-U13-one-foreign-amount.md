@@ -8,7 +8,7 @@
 
 **Fix.** A column in which only some amounts name one is refused until `--currency` states that of all. Zeros and rows of totals do not count.
 
-**Test.** `an_amount_that_alone_names_its_currency_is_not_added_to_the_others` in `crates/cli/src/reader/tests/values.rs`.
+**Test.** `an_amount_that_alone_names_its_currency_is_not_added_to_the_others` in `crates/import/src/reader/tests/values.rs`.
 
 **Cost, and what is left.** A book with a stray `£` needs the option. A currency that only the format of a cell shows is still not seen.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The CSV reader drops a mark at the start of any record. A duration is read as in the other formats.
 
-**Test.** `joined_exports_may_each_begin_with_a_byte_order_mark_and_a_quote` in `crates/cli/src/reader/tests/lines.rs`. `an_ods_cell_can_hold_a_time_of_day` in `crates/cli/src/reader/tests/cells.rs`.
+**Test.** `joined_exports_may_each_begin_with_a_byte_order_mark_and_a_quote` in `crates/import/src/reader/tests/lines.rs`. `an_ods_cell_can_hold_a_time_of_day` in `crates/import/src/reader/tests/cells.rs`.
 
 **Cost, and what is left.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A cell with twelve digits or more is rounded to seven places if the result fits its column. That is done only for columns of up to four places.
 
-**Test.** `the_noise_in_a_computed_amount_is_dropped_and_nothing_else_is` in `crates/cli/src/reader/tests/cells.rs`.
+**Test.** `the_noise_in_a_computed_amount_is_dropped_and_nothing_else_is` in `crates/import/src/reader/tests/cells.rs`.
 
 **Cost, and what is left.** None. A third, 1.185 and a typed 0.000000001 are still refused.

@@ -8,6 +8,6 @@
 
 **Fix.** An amount keeps how its sign was written. `CR` under `minus`, and a column with both `CR` and unsigned amounts, are refused until `--cr` says what it means. The doubt about a column refuses the whole file, so that `--skip-bad-lines` cannot store the misread half.
 
-**Test.** `a_refund_that_is_marked_cr_does_not_get_the_sign_of_the_charges` in `crates/cli/src/reader/tests/values.rs`.
+**Test.** `a_refund_that_is_marked_cr_does_not_get_the_sign_of_the_charges` in `crates/import/src/reader/tests/values.rs`.
 
 **Cost, and what is left.** Such files need `--cr`. A card statement in one column that holds nothing but refunds gives no sign, so the option belongs in its mapping.

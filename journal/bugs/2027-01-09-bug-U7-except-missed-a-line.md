@@ -8,6 +8,6 @@
 
 **Fix.** The error makes the line bad, unless the filter has only ASCII texts and so cannot match. Texts are compared in Unicode's composed form, and amounts by value.
 
-**Test.** `a_filter_goes_by_what_a_field_means` in `crates/cli/src/reader/tests/lines.rs`.
+**Test.** `a_filter_goes_by_what_a_field_means` in `crates/import/src/reader/tests/lines.rs`.
 
 **Cost, and what is left.** Such a file needs `--encoding`.

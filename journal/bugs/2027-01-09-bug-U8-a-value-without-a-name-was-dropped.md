@@ -8,6 +8,6 @@
 
 **Fix.** A value beyond the last name makes its line bad unless that column is mapped or skipped. Any other unnamed column with a value is listed in the note.
 
-**Test.** `a_value_in_a_column_with_no_name_is_refused_or_named_under_a_mapping_too` in `crates/cli/src/reader/tests/lines.rs`.
+**Test.** `a_value_in_a_column_with_no_name_is_refused_or_named_under_a_mapping_too` in `crates/import/src/reader/tests/lines.rs`.
 
 **Cost, and what is left.** An export with an unnamed last column needs `--skip-column ''`.

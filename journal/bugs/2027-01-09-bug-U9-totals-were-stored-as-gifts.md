@@ -8,7 +8,7 @@
 
 **Fix.** A line that holds the sum of the lines above, or of those since the last total, is one of totals if it has a word such as "total" or lacks a value that the others all have. Labels may be followed by a period, and a balance is recognised beside other words.
 
-**Test.** `a_total_or_a_balance_is_not_stored_whatever_its_label`, `a_gift_that_happens_to_equal_a_sum_is_data` in `crates/cli/src/reader/tests/lines.rs`.
+**Test.** `a_total_or_a_balance_is_not_stored_whatever_its_label`, `a_gift_that_happens_to_equal_a_sum_is_data` in `crates/import/src/reader/tests/lines.rs`.
 
 **Cost, and what is left.** A nameless last gift of 20 after two of 10 is refused, and needs `--totals keep`. A dated total under a label in an unknown language is still stored, since a sum alone is too often chance.
 

@@ -2,12 +2,8 @@
 
 mod backup;
 pub mod cluster;
-mod connect;
 mod disk;
-pub mod files;
 mod header;
-mod import;
-mod interrupt;
 mod job;
 mod key;
 pub mod lab;
@@ -15,17 +11,15 @@ mod mirror;
 mod outcome;
 mod proposal;
 mod proxy;
-mod reader;
 mod serve;
-pub mod show;
 mod sql;
 mod status;
 pub mod verify;
 mod watch;
 
-pub use interrupt::Interrupt;
 #[doc(hidden)]
-pub use {proposal::fuzzing::show_saved_proposal, reader::fuzzing::read_rows};
+pub use proposal::fuzzing::show_saved_proposal;
+pub use troth_terminal::{Interrupt, files, show};
 
 use clap::{CommandFactory, Parser};
 use clap_complete::Shell;
@@ -33,6 +27,7 @@ use std::{
     io::{self, Write},
     process::ExitCode,
 };
+use troth_terminal::connect;
 
 /// What a shell reports for a process that SIGPIPE ended.
 const BROKEN_PIPE: u8 = 141;
@@ -58,7 +53,7 @@ enum Command {
     /// Build the indexes and check the constraints that proposals have added
     Job(job::Args),
     /// Send a CSV file or a workbook to a running network. It can be interrupted, and run again
-    Import(import::Args),
+    Import(troth_import::Args),
     /// Fetch and check the header of any block
     Header(header::Args),
     /// Check a saved answer or the evidence of a fork, without asking any server
@@ -105,7 +100,7 @@ pub fn main() -> ExitCode {
         Command::Proposal(args) => proposal::run(args),
         Command::Job(args) => job::run(args),
         Command::Header(args) => header::run(args),
-        Command::Import(args) => import::run(args),
+        Command::Import(args) => troth_import::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Status(args) => status::run(args),
         Command::Cluster(args) => cluster::run(args, None),

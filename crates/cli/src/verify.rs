@@ -20,7 +20,7 @@ use std::{
     process::ExitCode,
     time::{Duration, SystemTime},
 };
-use troth_client::{Accepted, Certifier, LightClient, Limits, PagedQuery, Servers, Warrant};
+use troth_client::{Accepted, LightClient, Limits, PagedQuery, Servers, SignatureCache, Warrant};
 use troth_model::{Catalogue, Datum, EpochProof, Moment, Network, Query, Reply, ServerAddress, Timestamp};
 use troth_sql::{Command, Dialect, Plan, Splitter};
 use troth_verify::{CertifiedHeader, Fork, ScanResults, Verified};
@@ -62,7 +62,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let trust = Certifier::new(&files::network(&args.network)?)?;
+    let trust = SignatureCache::new(&files::network(&args.network)?)?;
     let mut lines = Lines { input: BufReader::new(files::open(&args.file)?), number: 0 };
     let mut expected = Splitter::new();
     expected.push(args.expect.as_deref().unwrap_or_default());
@@ -82,7 +82,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Checks the next answer as a client would have, except that it may be of any age unless `args` limits that.
-fn check(lines: &mut Lines, trust: &Certifier, args: &Args, expected: Option<&str>) -> Result<Report> {
+fn check(lines: &mut Lines, trust: &SignatureCache, args: &Args, expected: Option<&str>) -> Result<Report> {
     ensure!(expected.is_some() || args.expect.is_none(), "the file answers more queries than were expected");
     let (sql, parameters, pinned_at, dialect, budget) = match lines.next()? {
         Some(Line::Query { sql, parameters, pinned_at, planner, max_proof_bytes }) => {
@@ -185,7 +185,7 @@ fn replay(
     mut reading: PagedQuery,
     mut reply: Vec<u8>,
     lines: &mut Lines,
-    trust: &Certifier,
+    trust: &SignatureCache,
     format: Format,
 ) -> Result<(Sheet, Warrant)> {
     let mut sheet = Sheet::new(format, reading.columns().iter().map(|column| &column.name));
@@ -213,7 +213,7 @@ fn named_time(command: &Command) -> Option<Timestamp> {
 /// counts as older than `most` only once f + 1 have said so, or the others have failed.
 fn age_by_the_network(args: &Args, date: Timestamp, most: Duration) -> Result<Duration> {
     let network = files::network(&args.network)?;
-    let faults = Certifier::new(&network)?.trust().committee().faults();
+    let faults = SignatureCache::new(&network)?.trust().committee().faults();
     let limits = Limits { learns_addresses: false, ..Limits::default() };
     let alone = |server: &ServerAddress| Servers::new(&Network { servers: vec![server.clone()], ..network.clone() });
     let servers = network.servers.iter().map(alone).collect::<Result<Vec<_>, _>>()?;
@@ -240,7 +240,7 @@ fn age_by_the_network(args: &Args, date: Timestamp, most: Duration) -> Result<Du
 }
 
 /// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.
-fn date(answer: &Warrant, lines: &mut Lines, trust: &Certifier) -> Result<Timestamp> {
+fn date(answer: &Warrant, lines: &mut Lines, trust: &SignatureCache) -> Result<Timestamp> {
     if answer.as_of == answer.header.header().height {
         return Ok(answer.header.header().time);
     }
@@ -253,7 +253,7 @@ fn date(answer: &Warrant, lines: &mut Lines, trust: &Certifier) -> Result<Timest
     Ok(past.into_inner().context("the proof of its date is of an earlier height")?.time)
 }
 
-fn page(query: &Query, bytes: Vec<u8>, trust: &Certifier) -> Result<Accepted<Verified<ScanResults>>> {
+fn page(query: &Query, bytes: Vec<u8>, trust: &SignatureCache) -> Result<Accepted<Verified<ScanResults>>> {
     let reply = Reply::decode_saved(&bytes)?;
     let header = certify(&reply, trust)?;
     let catalogue = catalogue(&reply, trust)?;
@@ -283,16 +283,16 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &Certifier) -> Result<Accepted<Ver
 
 /// Each reply carries the proofs of epochs from the founding on. They must agree with those of `network.json` and of the
 /// file's other replies, and the certificate is checked even if its header is known.
-fn certify(reply: &Reply, certifier: &Certifier) -> Result<CertifiedHeader> {
+fn certify(reply: &Reply, signature_cache: &SignatureCache) -> Result<CertifiedHeader> {
     let proofs = EpochProof::decode_all(reply.epochs)?;
-    if let Some(rival) = certifier.trust().rival(&proofs, 0)? {
+    if let Some(rival) = signature_cache.trust().rival(&proofs, 0)? {
         bail!("it rests on another end of epoch {} than the one that is known", rival.header().epoch);
     }
-    certifier.follow(&proofs)?;
-    Ok(certifier.trust().certify(reply.header.clone(), reply.certificate)?)
+    signature_cache.follow(&proofs)?;
+    Ok(signature_cache.trust().certify(reply.header.clone(), reply.certificate)?)
 }
 
-fn catalogue(reply: &Reply, trust: &Certifier) -> Result<Catalogue> {
+fn catalogue(reply: &Reply, trust: &SignatureCache) -> Result<Catalogue> {
     Ok(if reply.catalogue.is_empty() {
         Catalogue::clone(trust.catalogue())
     } else {

@@ -47,9 +47,9 @@ pub use platform::{Platform, SharedClient};
 pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
 pub use subscription::{Change, Subscription};
 pub use trust::{
-    certifier::Certifier,
     client::{Client, Limits},
     question::{Outcome, Question},
+    signature_cache::SignatureCache,
     state::{StateError, TrustedState},
     warrant::{Accepted, Warrant, WinningCall},
 };

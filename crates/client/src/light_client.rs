@@ -1,13 +1,13 @@
 //! A client at work on a [`Platform`]: the loop that carries requests, and the pages of an answer.
 
+mod cross_check;
 mod following;
 mod schema;
-mod survey;
 mod writing;
 
 use crate::{
-    Accepted, Backoff, Call, Certifier, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PageRequest,
-    PagedQuery, Platform, Question, RequestTask, SharedClient, Step, Warrant, request::buffers::Buffers,
+    Accepted, Backoff, Call, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PageRequest, PagedQuery,
+    Platform, Question, RequestTask, SharedClient, SignatureCache, Step, Warrant, request::buffers::Buffers,
     trust::clock::TimeBound, trust::question::Reached,
 };
 use futures_util::future::{Either, select};
@@ -56,8 +56,8 @@ pub struct Selected {
 
 impl<D: Platform> LightClientOn<D> {
     /// A phone that has seen nothing, and can ask `servers` servers.
-    pub fn on(platform: D, certifier: Arc<Certifier>, servers: usize, limits: Limits) -> Self {
-        let client = SharedClient(Client::new(certifier, servers, limits, platform.random()).into());
+    pub fn on(platform: D, signature_cache: Arc<SignatureCache>, servers: usize, limits: Limits) -> Self {
+        let client = SharedClient(Client::new(signature_cache, servers, limits, platform.random()).into());
         let [a, b, c, d, e, f, g, h, ..] = platform.random();
         let backoff = Mutex::new(Backoff::new(u64::from_le_bytes([a, b, c, d, e, f, g, h])));
         Self { client: client.into(), backoff: backoff.into(), platform: platform.into(), write_began: None }
@@ -298,7 +298,7 @@ impl<D: Platform> LightClientOn<D> {
         let mut heard_before = 0;
         let mut calls = Vec::new();
         let mut event = Event::Wake;
-        let (mut survey, mut has_begun) = (None, false);
+        let (mut cross_check, mut has_begun) = (None, false);
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
             task.hear(heard_now - mem::replace(&mut heard_before, heard_now));
@@ -319,18 +319,18 @@ impl<D: Platform> LightClientOn<D> {
                 }));
             }
             if !mem::replace(&mut has_begun, true) {
-                survey = self.begin_survey(deadline);
+                cross_check = self.begin_cross_check(deadline);
             }
             let sleep = pin!(self.platform.sleep_until(until));
             let mut next = select(first_to_finish(&mut calls), sleep);
             event = poll_fn(|context| {
                 let polled = Pin::new(&mut next).poll(context);
-                survey.take_if(|(calls, _)| calls.as_mut().poll(context).is_ready());
+                cross_check.take_if(|(calls, _)| calls.as_mut().poll(context).is_ready());
                 polled.map(|next| if let Either::Left((returned, _)) = next { returned } else { Event::Wake })
             })
             .await;
             if matches!(event, Event::Returned { result: Ok(_), .. }) {
-                self.await_survey(survey.take(), deadline).await;
+                self.await_cross_check(cross_check.take(), deadline).await;
             }
         }
     }

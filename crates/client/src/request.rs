@@ -11,9 +11,9 @@
 
 pub(crate) mod buffers;
 pub(crate) mod lag;
-mod rota;
 mod route;
 mod schedule;
+mod slotted_retries;
 
 use crate::{
     Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Stall, Warrant, WinningCall,
@@ -456,19 +456,20 @@ impl<Q: Question> RequestTask<Q> {
             self.schedule.rest(owed_at.or_else(|| pauses.min()));
             return None;
         };
-        let server = self.follow_rota(server, client, now)?;
+        let server = self.follow_retry_slots(server, client, now)?;
         Some(self.call_server(client, now, server, false))
     }
 
-    /// Returns whom to call in place of `best`, or `None` if the request is to rest until the next slot of the [`rota`].
-    fn follow_rota(&mut self, best: usize, client: &Client, now: Now) -> Option<usize> {
+    /// Returns whom to call in place of `best`, or `None` if the request is to rest until the next slot of the [`slotted_retries`].
+    fn follow_retry_slots(&mut self, best: usize, client: &Client, now: Now) -> Option<usize> {
         let attempt = |server| self.attempts.iter().find(|attempt| attempt.server == server);
         let is_in_reach = attempt(best).is_some_and(|attempt| !matches!(attempt.fault, Some(Fault::Silent)));
-        if is_in_reach || !self.schedule.is_on_rota(self.unasked(client), now.steady) {
+        if is_in_reach || !self.schedule.uses_retry_slots(self.unasked(client), now.steady) {
             return Some(best);
         }
-        let (server, left) = rota::slot(client.selector.servers(), now.wall);
-        let has_had_slot = attempt(server).is_some_and(|attempt| now.steady < attempt.called_at + rota::SLOT);
+        let (server, left) = slotted_retries::slot(client.selector.servers(), now.wall);
+        let has_had_slot =
+            attempt(server).is_some_and(|attempt| now.steady < attempt.called_at + slotted_retries::SLOT);
         if !has_had_slot && self.tries(server, now).and(self.turn_of(server).rank(false)).is_some() {
             return Some(server);
         }

@@ -12,7 +12,7 @@ mod late_writes;
 mod native;
 mod overlapping;
 mod platform;
-mod rota;
+mod slotted_retries;
 pub(crate) mod stage;
 mod stalls;
 mod waits;

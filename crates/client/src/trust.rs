@@ -2,10 +2,10 @@
 
 pub mod accept;
 mod addresses;
-pub mod certifier;
 pub mod client;
 pub mod clock;
 pub mod question;
+pub mod signature_cache;
 mod stall;
 pub mod state;
 pub mod warrant;

@@ -186,9 +186,9 @@ impl Database {
         self.0.writer.lock().expect("no holder panics").journal.limit_resident_bytes(bytes);
     }
 
-    /// The same for the pages of the crowns.
-    pub fn limit_crown_bytes(&self, bytes: u64) {
-        self.0.writer.lock().expect("no holder panics").journal.limit_crown_bytes(bytes);
+    /// The same for the pages of the interiors.
+    pub fn limit_interior_bytes(&self, bytes: u64) {
+        self.0.writer.lock().expect("no holder panics").journal.limit_interior_bytes(bytes);
     }
 
     /// Makes the newest finalised state durable, atomically, and returns its height. Other work goes on meanwhile.

@@ -35,7 +35,7 @@ pub struct Loan {
 
 #[derive(Default)]
 struct Blocks {
-    /// The memory of the crown nodes that each unsaved block has made.
+    /// The memory of the interior nodes that each unsaved block has made.
     node_bytes: BTreeMap<Height, Arc<AtomicU64>>,
     /// The date of the last heavy block, while the loan is recalled.
     heavy_at: Option<Timestamp>,

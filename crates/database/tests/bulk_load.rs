@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use troth_database::{Database, MemoryBudget, StateBuilder, StateBuilderError, StoreError};
-use troth_model::{Cell, Committee, Founding, Hash, Header, Timestamp, Value, row};
+use troth_model::{Cell, Committee, Genesis, Hash, Header, Timestamp, Value, row};
 use troth_trie::MemoryStore;
 
 const SCHEMA: &str = "CREATE TABLE parents (id BIGINT PRIMARY KEY);
@@ -61,7 +61,7 @@ fn rules_are_checked_across_runs() {
 }
 
 #[test]
-fn a_state_whose_crowns_would_not_fit_is_loaded_with_its_pages_on_the_disk() {
+fn a_state_whose_interiors_would_not_fit_is_loaded_with_its_pages_on_the_disk() {
     let (database, state) = Database::open(loaded(100_000, None).unwrap(), budget(100_000)).unwrap();
     assert_eq!(state.root(), load(u64::MAX, None).unwrap());
     assert!(database.usage().memory_bytes() <= budget(100_000).index_bytes(), "{:?}", database.usage());
@@ -71,7 +71,7 @@ fn budget(server_bytes: u64) -> MemoryBudget {
     MemoryBudget { cache_bytes: 0, server_bytes, lent_bytes: 0 }
 }
 
-/// Each of its crowns is too small to have a page, so none can go to the disk.
+/// Each of its interiors is too small to have a page, so none can go to the disk.
 fn small_tables(memory_bytes: u64) -> Result<Arc<MemoryStore>, StateBuilderError> {
     let mut schema = troth_sql::Schema::new();
     (0..100).for_each(|n| schema.read(&format!("CREATE TABLE t{n} (id BIGINT PRIMARY KEY, memo TEXT)")).unwrap());
@@ -126,7 +126,7 @@ fn restored_rows_are_saved_only_if_they_are_the_state_of_the_header() {
     };
     let state = restore(&[1, 2]).0.finish().unwrap();
     let committee = Committee(Vec::new());
-    let founding = Founding { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries: state.tries() };
+    let founding = Genesis { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries: state.tries() };
     let header = Header { state: state.root(), ..founding.header() };
     for ids in [&[1, 2][..], &[1], &[1, 3], &[1, 2, 3]] {
         let (genesis, store) = restore(ids);

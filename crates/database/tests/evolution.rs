@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use troth_database::{Chunk, ChunkError, Database, MemoryBudget, Quota, Snapshot, State, StateBuilder};
 use troth_model::{
-    Catalogue, Column, Committee, Founding, Header, IndexState, Rules, SecretKey, TableId, Timestamp, Transaction, Type,
+    Catalogue, Column, Committee, Genesis, Header, IndexState, Rules, SecretKey, TableId, Timestamp, Transaction, Type,
 };
 use troth_sql::{Command, Schema};
 use troth_trie::{Fault, MemoryStore};
@@ -53,7 +53,7 @@ fn open(store: impl Into<Arc<MemoryStore>>) -> (Database, State) {
 /// Executes and finalises a block of one transaction.
 fn commit(database: &Database, state: &State, statements: &[&str]) -> State {
     let catalogue = state.catalogue();
-    let founding = Founding {
+    let founding = Genesis {
         time: Timestamp(0),
         committee: Committee(Vec::new()),
         catalogue: catalogue.hash(),
@@ -90,7 +90,7 @@ fn a_snapshot_derives_an_index_that_has_been_dropped_since_and_can_be_updated_to
     for (wanted, begin) in [&first, &changed].into_iter().zip([Snapshot::begin, Snapshot::update]) {
         let (committee, catalogue) = (Committee(Vec::new()), wanted.catalogue());
         let header =
-            Founding { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries: wanted.tries() }.header();
+            Genesis { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries: wanted.tries() }.header();
         let mut snapshot = begin(store.clone(), budget, catalogue.clone(), (header, Vec::new())).unwrap();
         for range in snapshot.missing() {
             let bytes = changed.chunk(&range, wanted.height(), Chunk::BUDGET_BYTES_MAX).unwrap().unwrap();

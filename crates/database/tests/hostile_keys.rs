@@ -4,7 +4,7 @@
 use peak_alloc::PeakAlloc;
 use std::sync::Arc;
 use troth_database::{Database, MemoryBudget, Quota, StateBuilder};
-use troth_model::{Committee, Founding, Header, SecretKey, Statement, Timestamp, Transaction, Value};
+use troth_model::{Committee, Genesis, Header, SecretKey, Statement, Timestamp, Transaction, Value};
 use troth_trie::DiskStore;
 
 #[global_allocator]
@@ -67,7 +67,7 @@ fn fixed_bytes_per_row(schema_sql: &str, name: &str, group: &[Entry]) -> f64 {
     let file_bytes = || std::fs::metadata(folder.path().join("state").join(DiskStore::FILE_NAME)).unwrap().len();
     let file_before = file_bytes();
     let committee = Committee(vec![key.public()]);
-    let first = Founding { time: Timestamp(0), committee, catalogue: state.catalogue().hash(), tries: state.tries() };
+    let first = Genesis { time: Timestamp(0), committee, catalogue: state.catalogue().hash(), tries: state.tries() };
     let mut units = 0;
     for prefix in 0..GROUPS {
         let rows = group.iter().map(|&(id, memo_bytes)| row((prefix << 50 | id, memo_bytes))).collect();
@@ -118,7 +118,7 @@ fn no_choice_of_keys_takes_much_more_memory_than_ordinary_rows_may() {
     let long = vec![(0, LONG_MEMO_BYTES), (1, LONG_MEMO_BYTES)];
     let full = short(0..512);
     let thick_teeth = |rows: i64| short((10..50).flat_map(|bit| (0..rows).map(move |low| 1 << bit | low)));
-    // Each pair of subtrees has four teeth above it too, which is the most that stay in the crown.
+    // Each pair of subtrees has four teeth above it too, which is the most that stay in the interior.
     let pair = [full.clone(), teeth(9..13)].concat();
     let pair = [pair.clone(), pair.iter().map(|&(id, memo)| (1 << 13 | id, memo)).collect(), teeth(14..18)].concat();
     let groups = [

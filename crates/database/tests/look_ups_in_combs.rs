@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use troth_database::{Database, MemoryBudget, StateBuilder};
 use troth_model::{
-    ColumnId, Committee, Comparison, Condition, Founding, SecretKey, Statement, TableId, Timestamp, Transaction, Value,
+    ColumnId, Committee, Comparison, Condition, Genesis, SecretKey, Statement, TableId, Timestamp, Transaction, Value,
 };
 use troth_trie::{MemoryStore, ReadBudget};
 
@@ -50,8 +50,7 @@ fn execute(statements: impl FnOnce(TableId) -> Vec<Statement>) -> (u64, u64) {
 
     let (database, state) = Database::open(store, MemoryBudget::of_cache(0)).unwrap();
     let committee = Committee(Vec::new());
-    let founding =
-        Founding { time: Timestamp(0), committee, catalogue: state.catalogue().hash(), tries: state.tries() };
+    let founding = Genesis { time: Timestamp(0), committee, catalogue: state.catalogue().hash(), tries: state.tries() };
     let parent = founding.header();
     let statements = statements(table);
     let transaction =

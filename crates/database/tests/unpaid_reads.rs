@@ -9,9 +9,7 @@ use std::{
     },
 };
 use troth_database::{Allowance, Database, MemoryBudget, StateBuilder};
-use troth_model::{
-    ColumnId, Committee, Condition, Founding, Hash, SecretKey, Statement, Timestamp, Transaction, Value,
-};
+use troth_model::{ColumnId, Committee, Condition, Genesis, Hash, SecretKey, Statement, Timestamp, Transaction, Value};
 use troth_trie::{MemoryStore, Store};
 
 const ROWS: i64 = 100_000;
@@ -72,7 +70,7 @@ fn the_disk_is_asked_in_advance_for_all_that_inserts_and_deletes_read() {
     let [alone, shared] = [1, 4].map(|threads| {
         let (database, state) = Database::open(store.clone(), MemoryBudget::of_cache(64 << 20)).unwrap();
         let (committee, tries) = (Committee(Vec::new()), state.tries());
-        let header = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries }.header();
+        let header = Genesis { time: Timestamp(0), committee, catalogue: Hash::default(), tries }.header();
         // This caches the member's key.
         assert!(state.admits(&block[0], Timestamp(1)).unwrap().is_ok());
         store.announced.lock().unwrap().clear();
@@ -104,7 +102,7 @@ fn nothing_is_read_ahead_for_transactions_that_plainly_will_not_run() {
     // The cache stands for one that holds a small part of a large table.
     let (database, state) = Database::open(store.clone(), MemoryBudget::of_cache(64 << 10)).unwrap();
     let committee = Committee(Vec::new());
-    let header = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() }.header();
+    let header = Genesis { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() }.header();
 
     let reads = |key: &SecretKey, allowance: &Allowance| {
         let delete =
@@ -149,7 +147,7 @@ fn little_is_read_ahead_for_failing_transactions_that_name_deep_keys() {
     genesis.finish().unwrap();
     let (database, state) = Database::open(store.clone(), MemoryBudget::of_cache(64 << 10)).unwrap();
     let committee = Committee(Vec::new());
-    let header = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() }.header();
+    let header = Genesis { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() }.header();
 
     for rows in [4, 60] {
         let delete =
@@ -190,7 +188,7 @@ fn reading_ahead_gives_up_on_a_deep_path() {
     genesis.finish().unwrap();
     let (database, state) = Database::open(store.clone(), MemoryBudget::of_cache(0)).unwrap();
     let committee = Committee(Vec::new());
-    let header = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() }.header();
+    let header = Genesis { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() }.header();
 
     let reads_at = |level: usize| {
         let delete = Statement::Delete { table, condition: Condition::equal(ColumnId(2), key(level)) };

@@ -29,7 +29,7 @@ pub use chain::{
     epoch::{EpochConfig, EpochProof},
     freshness::{CLOCK_SKEW_MAX, Coverage, Freshness, Nonce, Stamp, StampDomain, TimeReading},
     header::Header,
-    network::{Committee, Founding, Network, ServerAddress},
+    network::{Committee, Genesis, Network, ServerAddress},
     version::{Height, Version},
 };
 pub use compatibility::{OtherVersion, PEER_VERSION, PROGRAM_VERSION, WIRE_VERSION};

@@ -8,7 +8,7 @@ use commonware_codec::Decode;
 use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Finalization};
 use commonware_cryptography::{blake3::Digest, certificate::Verifier};
 use commonware_parallel::Sequential;
-use troth_model::{Founding, Header};
+use troth_model::{Genesis, Header};
 
 use crate::{Epoch, peer_keys};
 
@@ -22,7 +22,7 @@ pub struct Anchor {
 impl Anchor {
     /// The founding vouches for the first state, and the engine begins there with no finalization. A server that has fetched
     /// that state saves this with it, which shows that its folder is not a new one.
-    pub fn first(founding: &Founding) -> Self {
+    pub fn first(founding: &Genesis) -> Self {
         Self { header: founding.header(), finalization: Vec::new() }
     }
 

@@ -1,4 +1,4 @@
-//! Keeps a server's row of `troth_servers` up to date: its addresses, the newest rules that it can run, and its takeover.
+//! Keeps a server's row of `troth_servers` up to date: its addresses, the newest rules that it can run, and its incarnation.
 //!
 //! It sends nothing while the row is right, and nothing until the server has caught up. So a candidate's announcement shows
 //! the members that it is ready.
@@ -23,13 +23,13 @@ pub struct Advertised {
     pub peer_address: Option<String>,
 }
 
-/// `takeover` gives the takeover to commit, if there is one. It returns once a copy of the folder has replaced this one, or
+/// `takeover` gives the incarnation to commit, if there is one. It returns once a copy of the folder has replaced this one, or
 /// the two would keep undoing each other's addresses.
 pub async fn run(
     service: Service,
     key: SecretKey,
     advertised: Advertised,
-    takeover: impl Fn() -> Option<u64>,
+    incarnation: impl Fn() -> Option<u64>,
     is_replaced: impl Fn() -> bool,
     clock: impl Clock,
 ) {
@@ -38,13 +38,13 @@ pub async fn run(
         if is_replaced() {
             return;
         }
-        announce_if_due(&service, &key, &advertised, takeover());
+        announce_if_due(&service, &key, &advertised, incarnation());
     }
 }
 
 /// A failure is not reported, since the next call tries again.
-pub fn announce_if_due(service: &Service, key: &SecretKey, advertised: &Advertised, takeover: Option<u64>) {
-    if let Some(transaction) = due(service, key, advertised, takeover)
+pub fn announce_if_due(service: &Service, key: &SecretKey, advertised: &Advertised, incarnation: Option<u64>) {
+    if let Some(transaction) = due(service, key, advertised, incarnation)
         && let Err(refusal) = service.intake.offer(transaction)
     {
         tracing::debug!("this server's announcement was refused: {refusal}");
@@ -55,11 +55,11 @@ fn due(
     service: &Service,
     key: &SecretKey,
     advertised: &Advertised,
-    takeover: Option<u64>,
+    incarnation: Option<u64>,
 ) -> Option<SignedTransaction> {
     let newest = service.states.newest().ok().filter(|_| !service.states.is_behind())?;
     let record = newest.state.server(&key.public()).map_err(|failure| service.states.fail(failure)).ok()??;
-    let (announcement, now) = (wanted(&record, advertised, takeover), newest.header.time);
+    let (announcement, now) = (wanted(&record, advertised, incarnation), newest.header.time);
     let seconds = now.int() / 1000;
     let is_fading = !record.is_validator && record.silence(seconds) > Announcement::LIFE / 2;
     if announcement == record.announcement && !is_fading || !record.may_announce(seconds) {
@@ -73,12 +73,12 @@ fn due(
     Some(transaction.sign(newest.header.network, key))
 }
 
-fn wanted(record: &ServerRecord, advertised: &Advertised, takeover: Option<u64>) -> Announcement {
+fn wanted(record: &ServerRecord, advertised: &Advertised, incarnation: Option<u64>) -> Announcement {
     let stored = &record.announcement;
     Announcement {
         url: advertised.url.clone().or_else(|| stored.url.clone()),
         peer_address: advertised.peer_address.clone().or_else(|| stored.peer_address.clone()),
         rules: Rules::NEWEST.version,
-        takeover: takeover.max(stored.takeover),
+        incarnation: incarnation.max(stored.incarnation),
     }
 }

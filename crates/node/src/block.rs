@@ -13,7 +13,7 @@ use commonware_utils::ordered::Set;
 use std::{io, sync::Arc};
 use troth_database::Allowance;
 use troth_model::{
-    Domain, EpochProof, Founding, Hash, Header, Height, Rules, SignedTransaction, Timestamp, digest, wire,
+    Domain, EpochProof, Genesis, Hash, Header, Height, Rules, SignedTransaction, Timestamp, digest, wire,
 };
 
 use crate::{Error, PeerKey, peer_keys};
@@ -83,7 +83,7 @@ pub struct Block {
 
 impl Head {
     /// Of the block at height 0, which is never executed.
-    pub fn first(founding: &Founding) -> Self {
+    pub fn first(founding: &Genesis) -> Self {
         Self::root(0, Height(0), founding.time, founding.id())
     }
 
@@ -131,7 +131,7 @@ fn read_boundary(bytes: &mut impl io::Read) -> io::Result<Option<Boundary>> {
 
 impl Chain {
     /// For epoch 0. [`crate::Epoch::chain`] gives that of any epoch.
-    pub fn new(founding: &Founding) -> Result<Self, Error> {
+    pub fn new(founding: &Genesis) -> Result<Self, Error> {
         let servers = Arc::new(peer_keys(&founding.committee)?);
         Ok(Self { network: founding.id(), servers, epoch: 0, base: Height(0) })
     }
@@ -305,7 +305,7 @@ mod tests {
     #[test]
     fn a_changed_byte_is_refused_or_changes_the_digest() {
         let committee = Committee(vec![SecretKey::from_seed([1; 32]).public()]);
-        let founding = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() };
+        let founding = Genesis { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() };
         let chain = Chain { network: Hash::default(), ..Chain::new(&founding).unwrap() };
         let transactions = vec![transaction(1), transaction(2)];
         let head = Head { body: SignedTransaction::body_hash(&transactions), ..Head::first(&founding) };

@@ -8,7 +8,7 @@
 //! The chunk is from the state under that reply's header. It is left out if the sender cannot make one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use troth_client::Certifier;
+use troth_client::SignatureCache;
 use troth_database::{Chunk, ChunkError, IndexRange};
 use troth_model::{
     Catalogue, Hash, Header, Height, KEY_BYTES_MAX, Reply, Request, WIRE_VERSION,
@@ -70,16 +70,16 @@ impl ChunkRequest {
         reply: &[u8],
         header: &Header,
         catalogue: &Catalogue,
-        certifier: &Certifier,
+        signature_cache: &SignatureCache,
     ) -> Result<Chunk, NoChunk> {
         let mut reader = Reader(reply);
         let head = Reply::decode(reader.bytes().map_err(Rejection::from)?).map_err(Rejection::from)?;
         let catalogue = if head.header == *header {
             std::borrow::Cow::Borrowed(catalogue)
         } else {
-            let certified = certifier.certify_reply(&head)?;
+            let certified = signature_cache.certify_reply(&head)?;
             // Retired keys could certify any rows.
-            if !certifier.trust().is_current(&head.header) {
+            if !signature_cache.trust().is_current(&head.header) {
                 return Err(Rejection::OtherEpoch(head.header.epoch).into());
             }
             let catalogue = troth_verify::catalogue_unless_known(&certified, head.catalogue, catalogue)?;

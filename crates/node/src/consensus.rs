@@ -10,7 +10,7 @@ mod tests;
 
 pub use double_sign::{
     handover::Handover,
-    takeovers::{takeover_at, takeover_of_candidate},
+    incarnations::{incarnation_at, incarnation_of_candidate},
     vote_tracker::VoteTracker,
 };
 #[cfg(test)]
@@ -61,15 +61,15 @@ use crate::{
 use application::Application;
 use double_sign::{
     fence::Fence,
-    handover::is_takeover_lost,
+    handover::is_incarnation_lost,
+    incarnations::{IncarnationKey, Incarnations},
     lease::{Carrying, Lease, Leased},
     loopback::Loopback,
-    pledges::Pledges,
+    promises::Promises,
+    recovery_votes::RecoveryVotes,
     rejoin::Rejoin,
     rejoin_check::{Decision, RejoinCheck, view_of},
     restart_rule::RestartRule,
-    seconding::Seconding,
-    takeovers::{TakeoverKey, Takeovers},
     vote_record::RecordingSender,
     vote_store::VoteStore,
     vote_tracker::Finalization,
@@ -81,7 +81,7 @@ use pacemaker::{
 pub type Scheme = double_sign::guard::GuardedScheme;
 
 const JOURNAL: &str = "votes-epoch-0";
-const TAKEOVERS: &str = "takeovers";
+const INCARNATIONS: &str = "takeovers";
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
 /// The engine waits for the disk before each vote, and skips to the newest finalization only once its mailbox is full.
 /// With a long one, a server whose disk is slow would stay hundreds of rounds behind.
@@ -102,8 +102,8 @@ pub struct ConsensusContext {
     pub key: PeerKey,
     pub epoch: Epoch,
     pub handover: Handover,
-    /// The takeover in this server's row of `troth_servers`, in the state that it starts from.
-    pub committed_takeover: Option<u64>,
+    /// The incarnation in this server's row of `troth_servers`, in the state that it starts from.
+    pub committed_incarnation: Option<u64>,
     /// Whether that row may have changed since the epoch began. A folder that enters the epoch then finds an older one.
     pub is_row_of_this_epoch: bool,
     /// Whether the epoch's start has used up an operator's word.
@@ -114,7 +114,7 @@ pub struct ConsensusContext {
     pub routes: Routes,
     scheme: Scheme,
     pub faults: usize,
-    takeover_key: TakeoverKey,
+    incarnation_key: IncarnationKey,
     first_block: Digested<Block>,
     /// Where the log or the engine starts, if not at the first block.
     anchor: Option<Finalization>,
@@ -145,11 +145,11 @@ impl ConsensusContext {
             scheme: Scheme::new(keys.ok_or_else(outsider)?),
             epoch: epoch.clone(),
             handover: Handover::default(),
-            committed_takeover: None,
+            committed_incarnation: None,
             is_row_of_this_epoch: false,
             is_vouched_for: false,
             faults: committee.faults(),
-            takeover_key: TakeoverKey::new(epoch.founding(), key),
+            incarnation_key: IncarnationKey::new(epoch.founding(), key),
             anchor: None,
             has_clearance: false,
             vote_tracker: VoteTracker::default(),
@@ -215,29 +215,33 @@ impl ConsensusContext {
         let mut record = if has_word_lapsed { VoteRecord::Doubtful } else { runtime.vote_record() };
         let (servers, log_failure) = (self.chain.servers.len(), runtime.log_failure().clone());
         let rule = RestartRule::new(self.number, servers, self.faults, runtime.liars_max());
-        let (seat, machine, mut to_peers) = (self.clone(), runtime.child("reminders"), inquiries.0.clone());
-        let remind =
-            move |held: &Takeovers| double_sign::rejoin::remind(&seat, machine.known_takeover(), held, &mut to_peers);
-        let (takeovers, saving) = Takeovers::open(
+        let (consensus_context, machine, mut to_peers) =
+            (self.clone(), runtime.child("reminders"), inquiries.0.clone());
+        let remind = move |held: &Incarnations| {
+            double_sign::rejoin::remind(&consensus_context, machine.known_incarnation(), held, &mut to_peers)
+        };
+        let (incarnations, saving) = Incarnations::open(
             runtime.child("takeovers"),
-            self.partition_of(self.epoch.committee_since(), TAKEOVERS),
+            self.partition_of(self.epoch.committee_since(), INCARNATIONS),
             servers,
             log_failure,
             remind,
         )
         .await?;
-        // An operator's word covers the journal, which may be newer than the record. A takeover from before its last vote is
+        // An operator's word covers the journal, which may be newer than the record. An incarnation from before its last vote is
         // then this folder's own past. A failure to record that stops the server.
         let is_vouched_for = self.is_vouched_for && !is_second_history;
         let vouched_vote =
             vote_tracker.last_votes_of(Participant::new(self.number.into())).3.filter(|_| is_vouched_for);
         if let Some(vote) = &vouched_vote {
-            runtime
-                .record_takeover(takeover_at(self.epoch.views_before() + vote.step().view, runtime.known_takeover()));
+            runtime.record_incarnation(incarnation_at(
+                self.epoch.views_before() + vote.step().view,
+                runtime.known_incarnation(),
+            ));
         }
-        let (takeover, promised_view) = (runtime.known_takeover(), runtime.last_promise().view);
+        let (incarnation, promised_view) = (runtime.known_incarnation(), runtime.last_promise().view);
         let mut rejoin_check =
-            RejoinCheck::new(self, &vote_tracker, record, takeover, promised_view, rule, runtime.current());
+            RejoinCheck::new(self, &vote_tracker, record, incarnation, promised_view, rule, runtime.current());
         if let VoteRecord::Last(vote) = runtime.machine().vote_record() {
             rejoin_check.note_recorded_view(vote.view);
         }
@@ -250,7 +254,7 @@ impl ConsensusContext {
                 .map(|lost| validators.filter(|(number, key)| *number != self.number && !lost.contains(key)).collect());
             rejoin_check.allow_second_history(runtime.current(), runtime.wall_time(), awaited);
         }
-        if self.committed_takeover.is_some_and(|committed| rejoin_check.read_takeover(committed)) {
+        if self.committed_incarnation.is_some_and(|committed| rejoin_check.read_incarnation(committed)) {
             runtime.record_doubt().then_some(()).ok_or_else(unrecorded)?;
             record = VoteRecord::Doubtful;
         }
@@ -261,20 +265,20 @@ impl ConsensusContext {
         status.note_restore(rejoin_check.restore());
         let vote_store =
             VoteStore::open(runtime.child("notebook"), self.partition("seen"), vote_tracker.clone()).await?;
-        let (pledges, to_seconders) = (Arc::new(Pledges::default()), inquiries.0.clone());
+        let (promises, to_seconders) = (Arc::new(Promises::default()), inquiries.0.clone());
         let lease = Arc::new(Lease::new(rejoin_check.answers_needed()));
         let votes = (votes.0, Leased::new(votes.1, Carrying::Votes, lease.clone()));
         let (to_own_engine, from_all) = Loopback::new(certificates.1);
         let certificates = (certificates.0, Leased::new(from_all, Carrying::Certificates(servers), lease.clone()));
         let missing = (missing.0, Leased::new(missing.1, Carrying::Fetches(servers), lease.clone()));
         let (for_grants, to_grantors) =
-            ((self.clone(), takeovers.clone(), lease.clone(), log.wal()), inquiries.0.clone());
+            ((self.clone(), incarnations.clone(), lease.clone(), log.wal()), inquiries.0.clone());
         let rejoin = Rejoin {
             lease: lease.clone(),
             faults: self.faults,
-            pledges: pledges.clone(),
-            takeovers,
-            takeover_key: self.takeover_key,
+            promises: promises.clone(),
+            incarnations,
+            incarnation_key: self.incarnation_key,
             scheme: self.scheme.clone(),
             vote_tracker: vote_tracker.clone(),
             log: log.clone(),
@@ -283,7 +287,7 @@ impl ConsensusContext {
         };
 
         let (for_rejoin, to_engines) = (fence.clone(), certificates.0.clone());
-        let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
+        let ((decide, decision), mut consensus_context, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
             let Ok(decision) = decision.await else { return };
             let Decision {
@@ -297,10 +301,10 @@ impl ConsensusContext {
             } = decision;
             // The engine begins in the round after its floor, and that may have come from a liar.
             lease.wait_for(view_of(floor.as_ref())).await;
-            seat.anchor = floor;
+            consensus_context.anchor = floor;
             let silent_through = match double_sign::rejoin::keep_decision(
                 runtime.child("gate"),
-                seat.partition("gate"),
+                consensus_context.partition("gate"),
                 silent_through,
                 is_second_history,
             )
@@ -311,7 +315,7 @@ impl ConsensusContext {
                     return runtime.log_failure().note_damage(format!("the gate cannot be read: {cause}"));
                 }
             };
-            let clock_check = seat.clock_check.clone();
+            let clock_check = consensus_context.clock_check.clone();
             fence.while_open(|| {
                 // A suspect would be one again after a restart, so it counts as voting only once it has voted.
                 if suspect_through.is_none() {
@@ -319,41 +323,48 @@ impl ConsensusContext {
                 }
                 clock_check.note_rejoined_at(silent_through);
             });
-            let seconding = Seconding {
-                scheme: seat.scheme.clone().open_above(0),
-                me: Participant::new(seat.number.into()),
+            let recovery_votes = RecoveryVotes {
+                scheme: consensus_context.scheme.clone().open_above(0),
+                me: Participant::new(consensus_context.number.into()),
                 rule,
                 silent_through,
                 vote_tracker: vote_tracker.clone(),
-                pledges,
+                promises,
                 status,
                 wal: log.wal(),
                 to_seconders,
                 to_engines: certificates.0.clone(),
                 to_own_engine,
             };
-            let seconding = seconding.run(runtime.child("seconding"), fence.clone());
-            let clearance =
-                suspect_through.map(|abstained_through| Clearance { epoch: seat.epoch.number(), abstained_through });
+            let recovery_votes = recovery_votes.run(runtime.child("seconding"), fence.clone());
+            let clearance = suspect_through
+                .map(|abstained_through| Clearance { epoch: consensus_context.epoch.number(), abstained_through });
             let (recorder, wal) = (fence.clone(), log.wal());
             let record_vote = move |step: Option<_>| {
                 wal.note_sending();
                 step.is_none_or(|step| recorder.record_vote(step, silent_through, clearance))
             };
             let wal = log.wal();
-            seat.scheme =
-                seat.scheme.notarizing_above(notarized_through).finalizing_above(promised_through).fenced(move || {
-                    wal.note_signing();
-                    fence.is_open()
-                });
+            consensus_context.scheme =
+                consensus_context.scheme.notarizing_above(notarized_through).finalizing_above(promised_through).fenced(
+                    move || {
+                        wal.note_signing();
+                        fence.is_open()
+                    },
+                );
             let votes =
                 (RecordingSender::new(PausingSender::new(votes.0, orderer.clone()), record, record_vote), votes.1);
-            let application =
-                Application { orderer, clock_check, timing: seat.timing, silent_through, notarized_through };
-            let timeouts = Timeouts::new(runtime.child("timeouts"), seat.clone());
+            let application = Application {
+                orderer,
+                clock_check,
+                timing: consensus_context.timing,
+                silent_through,
+                notarized_through,
+            };
+            let timeouts = Timeouts::new(runtime.child("timeouts"), consensus_context.clone());
             let pacing =
                 pacemaker::run(runtime.child("pacemaker"), timeouts.clone(), log.clone(), certificates.0.clone());
-            let engine = seat.start_engine(
+            let engine = consensus_context.start_engine(
                 &runtime,
                 &log,
                 application,
@@ -368,7 +379,7 @@ impl ConsensusContext {
                 biased;
                 _ = engine => {}
                 () = pacing => {}
-                () = seconding, if silent_through >= highest_view.max(1) => {}
+                () = recovery_votes, if silent_through >= highest_view.max(1) => {}
             }
         });
         let rejoining = runtime
@@ -376,10 +387,10 @@ impl ConsensusContext {
             .spawn(|runtime| rejoin.run(runtime, inquiries, to_engines, rejoin_check, decide, for_rejoin));
         let log_failure = runtime.log_failure().clone();
         let noting = runtime.child("noting").spawn(async move |runtime| {
-            let (seat, takeovers, lease, wal) = for_grants;
+            let (consensus_context, incarnations, lease, wal) = for_grants;
             tokio::select! {
                 biased;
-                () = double_sign::lease::keep_granting(runtime.child("grants"), wal, &seat, &takeovers, to_grantors.clone()) => {}
+                () = double_sign::lease::keep_granting(runtime.child("grants"), wal, &consensus_context, &incarnations, to_grantors.clone()) => {}
                 () = lease.renew(runtime.child("lease"), to_grantors) => {}
                 () = vote_store.keep(runtime, log_failure) => {}
                 () = saving => {}
@@ -391,13 +402,13 @@ impl ConsensusContext {
     /// Shuts the fence or doubts the record, if another folder of this server's may vote in this epoch. See [`Handover`].
     fn enter_epoch<E: Engine, M: Machine>(&self, runtime: &Context<E, M>, fence: &Fence<E, M>) -> Result<(), Error> {
         // A new start takes over in its turn. One that is running must not, or two copies would displace each other for ever.
-        if let Some(committed) = self.committed_takeover.filter(|_| self.handover.has_crossed) {
-            fence.hear_takeover(committed);
+        if let Some(committed) = self.committed_incarnation.filter(|_| self.handover.has_crossed) {
+            fence.hear_incarnation(committed);
         }
-        let (record, known) = (runtime.machine().vote_record(), runtime.known_takeover());
-        let committed = self.committed_takeover.filter(|_| !self.is_row_of_this_epoch);
-        let is_settled = runtime.machine().has_committed_takeover(self.committed_takeover);
-        if is_takeover_lost(&self.epoch, record, known, committed) && !is_settled && fence.is_open() {
+        let (record, known) = (runtime.machine().vote_record(), runtime.known_incarnation());
+        let committed = self.committed_incarnation.filter(|_| !self.is_row_of_this_epoch);
+        let is_settled = runtime.machine().has_committed_incarnation(self.committed_incarnation);
+        if is_incarnation_lost(&self.epoch, record, known, committed) && !is_settled && fence.is_open() {
             tracing::warn!(
                 "the committee changed before the chain had noted this folder's takeover, so it sits some rounds out"
             );
@@ -490,11 +501,11 @@ fn page_cache() -> CacheRef {
     CacheRef::new(page_size(4096), NZUsize!(2048))
 }
 
-/// The last epoch that uses this set of files. `None` if that is not known, since takeovers last as long as their committee.
+/// The last epoch that uses this set of files. `None` if that is not known, since incarnations last as long as their committee.
 pub fn last_epoch_of_partition(partition: &str) -> Option<u64> {
     let [kind, number, name] = Vec::from_iter(partition.splitn(3, '-'))[..] else { return None };
     match kind {
-        _ if name == TAKEOVERS => None,
+        _ if name == INCARNATIONS => None,
         "server" => Some(0),
         "epoch" => number.parse().ok(),
         _ => None,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use tokio::sync::watch;
 use troth_database::State;
-use troth_model::{Committee, EpochProof, Founding, Header, Height, Malformed, Rules, UnknownRules};
+use troth_model::{Committee, EpochProof, Genesis, Header, Height, Malformed, Rules, UnknownRules};
 use troth_trie::StoreError;
 use troth_verify::{TrustAnchor, Validators};
 
@@ -19,7 +19,7 @@ use crate::{
 /// One epoch of one network. Cloning it is cheap.
 #[derive(Clone, Debug)]
 pub struct Epoch {
-    founding: Arc<Founding>,
+    founding: Arc<Genesis>,
     /// Epoch 0 has none.
     start: Option<Arc<Start>>,
 }
@@ -38,7 +38,7 @@ struct Start {
 pub struct Epochs(watch::Sender<Vec<Arc<EpochProof>>>);
 
 impl Epoch {
-    pub fn first(founding: &Founding) -> Self {
+    pub fn first(founding: &Genesis) -> Self {
         Self { founding: founding.clone().into(), start: None }
     }
 
@@ -65,7 +65,7 @@ impl Epoch {
         Self { founding: self.founding.clone(), start: Some(start.into()) }
     }
 
-    pub fn founding(&self) -> &Founding {
+    pub fn founding(&self) -> &Genesis {
         &self.founding
     }
 
@@ -88,7 +88,7 @@ impl Epoch {
     }
 
     /// The sum of the views in which the earlier epochs ended. Each engine counts its views from 0, so this is added to
-    /// those that outlast an epoch: in the vote record and in takeovers.
+    /// those that outlast an epoch: in the vote record and in incarnations.
     pub fn views_before(&self) -> u64 {
         self.start.as_ref().map_or(0, |start| start.views_before)
     }
@@ -144,7 +144,7 @@ impl Epochs {
     /// saved with it is of that header, then the next epoch has begun too.
     pub fn recall(
         &self,
-        founding: &Founding,
+        founding: &Genesis,
         header: &Header,
         state: &State,
         certificate: &[u8],
@@ -184,11 +184,11 @@ impl Epochs {
         self.0.borrow().len() as u64
     }
 
-    pub fn newest(&self, founding: &Founding) -> Epoch {
+    pub fn newest(&self, founding: &Genesis) -> Epoch {
         self.get(founding, self.newest_number()).expect("no proof is ever removed")
     }
 
-    pub fn get(&self, founding: &Founding, number: u64) -> Option<Epoch> {
+    pub fn get(&self, founding: &Genesis, number: u64) -> Option<Epoch> {
         let proofs = self.0.borrow();
         let earlier = proofs.get(..usize::try_from(number).ok()?)?;
         Some(earlier.iter().fold(Epoch::first(founding), |epoch, proof| epoch.next(EpochProof::clone(proof))))

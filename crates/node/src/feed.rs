@@ -9,7 +9,7 @@ use commonware_codec::{Decode, Encode};
 use parking_lot::RwLock;
 use std::{collections::VecDeque, sync::Arc};
 use tokio::sync::{mpsc, oneshot};
-use troth_client::Certifier;
+use troth_client::SignatureCache;
 use troth_model::{
     Catalogue, Hash, Header, Height, Malformed, Reply, Request,
     wire::{self, Reader},
@@ -153,17 +153,17 @@ impl Excerpt {
 
 impl Run {
     /// Checks a stranger's reply to our request for the blocks `from` this height on, in which we named the `known` catalogue.
-    /// The `certifier` follows the proofs of epochs in it.
+    /// The `signature_cache` follows the proofs of epochs in it.
     pub fn check(
         from: Height,
         message: &[u8],
         known: &Arc<Catalogue>,
-        certifier: &Certifier,
+        signature_cache: &SignatureCache,
     ) -> Result<Self, Rejection> {
         let mut reader = Reader(message);
         let proof_bytes = reader.bytes()?;
         let proof = Reply::decode(proof_bytes)?;
-        let (newest, trust) = (certifier.certify_reply(&proof)?, certifier.trust());
+        let (newest, trust) = (signature_cache.certify_reply(&proof)?, signature_cache.trust());
         // Parts of a reply are never read, and a mirror keeps whole runs on its disk during a snapshot.
         let signers = trust.committee_of(proof.header.epoch).0.len();
         let parts = proof.catalogue.len() + proof.epochs.len().min(Reply::EPOCHS_BYTES_MAX);

@@ -2,7 +2,7 @@
 
 use commonware_p2p::{Message, Receiver};
 use std::{collections::VecDeque, io, num::NonZeroUsize};
-use troth_model::{Committee, Founding, Hash, SecretKey, SignedTransaction, Timestamp, Transaction};
+use troth_model::{Committee, Genesis, Hash, SecretKey, SignedTransaction, Timestamp, Transaction};
 
 use crate::{
     PeerKey,
@@ -20,10 +20,10 @@ pub fn transaction(expiry: u64) -> SignedTransaction {
 }
 
 /// Of four servers.
-pub fn founding() -> Founding {
+pub fn founding() -> Genesis {
     let mut keys = Vec::from_iter((1..=4).map(|seed| SecretKey::from_seed([seed; 32]).public()));
     keys.sort();
-    Founding { time: Timestamp(0), committee: Committee(keys), catalogue: Hash::default(), tries: Hash::default() }
+    Genesis { time: Timestamp(0), committee: Committee(keys), catalogue: Hash::default(), tries: Hash::default() }
 }
 
 pub(crate) fn turn(view: u64, body: &[SignedTransaction]) -> OwnProposal {

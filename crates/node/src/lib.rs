@@ -17,7 +17,6 @@
 mod anchor;
 pub mod announcer;
 pub mod block;
-pub mod bridge;
 pub mod certification;
 pub mod chunk;
 mod clearance;
@@ -41,6 +40,7 @@ pub mod ordering;
 mod p2p;
 mod refusal;
 pub mod relay;
+pub mod restart_block;
 mod routes;
 pub mod runtime;
 pub mod scheduling;

@@ -14,7 +14,7 @@ use futures::future;
 use rand::Rng;
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::mpsc;
-use troth_model::{EpochProof, Founding};
+use troth_model::{EpochProof, Genesis};
 
 use crate::{
     Error, PeerKey, Runtime, Status,
@@ -180,7 +180,7 @@ impl<S: Sender<PublicKey = PeerKey>> RouterTask<S> {
 
 /// The longest message that the network must carry: a full block with its certificate, or with its names. It leaves room
 /// for the certificates of any later committee.
-pub fn message_bytes_max(founding: &Founding) -> Result<u32, Error> {
+pub fn message_bytes_max(founding: &Genesis) -> Result<u32, Error> {
     let chain = Chain::new(founding)?;
     let longest = Channel::all().map(|channel| channel.message_bytes_max(&chain)).fold(0, usize::max);
     Ok((EPOCH_TAG_BYTES + longest + EpochProof::CERTIFICATE_BYTES_MAX) as u32)

@@ -11,7 +11,7 @@ use std::{
 };
 use tokio::sync::{Mutex, mpsc};
 use troth_database::{Database, State};
-use troth_model::{EpochConfig, EpochProof, Founding, Header, Height, Rules, SecretKey, SignedTransaction};
+use troth_model::{EpochConfig, EpochProof, Genesis, Header, Height, Rules, SecretKey, SignedTransaction};
 use troth_trie::Store;
 
 use crate::{
@@ -64,7 +64,7 @@ pub struct Server {
 /// All that the parts of one epoch start from, except the saved state. This lives as long as the epoch does, and a state
 /// that is held keeps the memory and the disk of all that later blocks replace.
 struct EpochRun {
-    seat: ConsensusContext,
+    consensus_context: ConsensusContext,
     key: SecretKey,
     advertised: Advertised,
     rules: &'static Rules,
@@ -88,7 +88,7 @@ struct Queues {
 impl Server {
     /// `store` holds the network's first state, or whatever this server last saved.
     pub fn open(
-        founding: &Founding,
+        founding: &Genesis,
         key: &SecretKey,
         store: Arc<dyn Store>,
         timing: Timing,
@@ -111,13 +111,15 @@ impl Server {
         service.states.epochs.recall(founding, &header, &saved, &certificate)?;
         let epoch = service.states.epochs.newest(founding);
         let rules = epoch.rules()?.unwrap_or(saved.rules());
-        let mut seat = ConsensusContext::new(&epoch, key, timing, limits)?;
+        let mut consensus_context = ConsensusContext::new(&epoch, key, timing, limits)?;
         if !rules.has_governance {
             // A save raises the store's format, so Troth 0.1.0 refuses the folder. It would take a closing block for damage.
             database.save_checkpoint(database.checkpoint(), &certificate)?;
         }
-        if let Some((_, finalization)) = database.anchor().filter(|(anchor, _)| anchor.height > seat.chain.base) {
-            seat.anchor_at(finalization)?;
+        if let Some((_, finalization)) =
+            database.anchor().filter(|(anchor, _)| anchor.height > consensus_context.chain.base)
+        {
+            consensus_context.anchor_at(finalization)?;
         }
         if header.height == Height(0) && certificate.is_empty() {
             service.states.offer_first(Anchor::first(founding), saved.clone());
@@ -127,8 +129,19 @@ impl Server {
             service.states.publish_to_validators(header.clone(), &proof.certificate, saved.clone());
         }
         let (key, advertised) = (key.clone(), Advertised::default());
-        let epoch =
-            EpochRun { seat, key, advertised, rules, header, certificate, timing, limits, database, mempool, service };
+        let epoch = EpochRun {
+            consensus_context,
+            key,
+            advertised,
+            rules,
+            header,
+            certificate,
+            timing,
+            limits,
+            database,
+            mempool,
+            service,
+        };
         Ok(Self { epoch, saved, inbox })
     }
 
@@ -139,7 +152,7 @@ impl Server {
 
     /// Its number in the epoch in which it starts.
     pub fn number(&self) -> u16 {
-        self.epoch.seat.number
+        self.epoch.consensus_context.number
     }
 
     /// The state that it starts from.
@@ -166,9 +179,9 @@ impl Server {
         let Self { mut epoch, mut saved, inbox: Inbox { news, wishes, mut failures } } = self;
         let (news, wishes) = (Arc::new(Mutex::new(news)), Arc::new(Mutex::new(wishes)));
         let (connections, started) = (p2p::Connections::new(links.channels), runtime.current());
-        epoch.seat.is_vouched_for = runtime.take_vouching();
+        epoch.consensus_context.is_vouched_for = runtime.take_vouching();
         loop {
-            let (context, tasks) = runtime.for_epoch(&epoch.seat.epoch);
+            let (context, tasks) = runtime.for_epoch(&epoch.consensus_context.epoch);
             let links =
                 Links { channels: connections.open(&epoch.service.states.epochs), blocker: links.blocker.clone() };
             let queues = Queues { news: news.clone(), wishes: wishes.clone() };
@@ -192,7 +205,7 @@ impl Server {
 impl EpochRun {
     /// Call it once the last state of this epoch has been saved.
     fn next(self) -> Result<Self, Error> {
-        let Self { seat: old, service, mempool, timing, limits, .. } = &self;
+        let Self { consensus_context: old, service, mempool, timing, limits, .. } = &self;
         let epoch = service.states.epochs.newest(old.epoch.founding());
         let EpochProof { header, certificate, next } = epoch.proof().expect("an epoch has ended").clone();
         tracing::info!(height = %header.height, epoch = next.number, validators = next.committee.0.len(), rules = next.rules, "an epoch has ended");
@@ -203,10 +216,11 @@ impl EpochRun {
         let rules = Rules::of_version(next.rules)?;
         mempool.forget_blocks_after(header.height);
         old.clock_check.begin_epoch(&next.committee, header.view);
-        let mut seat = ConsensusContext::new(&epoch, &self.key, *timing, *limits)?;
-        seat.clock_check = old.clock_check.clone();
-        seat.handover = Handover { has_crossed: true, has_voted: service.status.has_voted(), ..old.handover.clone() };
-        Ok(Self { seat, rules, header, certificate, ..self })
+        let mut consensus_context = ConsensusContext::new(&epoch, &self.key, *timing, *limits)?;
+        consensus_context.clock_check = old.clock_check.clone();
+        consensus_context.handover =
+            Handover { has_crossed: true, has_voted: service.status.has_voted(), ..old.handover.clone() };
+        Ok(Self { consensus_context, rules, header, certificate, ..self })
     }
 
     /// Returns the epoch's last state.
@@ -222,47 +236,65 @@ impl EpochRun {
         >,
         Queues { news, wishes }: Queues,
     ) -> Result<State, Error> {
-        let (own, base) = (saved.server(&self.key.public())?, self.seat.epoch.base());
-        self.seat.is_row_of_this_epoch =
+        let (own, base) = (saved.server(&self.key.public())?, self.consensus_context.epoch.base());
+        self.consensus_context.is_row_of_this_epoch =
             self.header != base && own.as_ref().is_some_and(|own| own.announced_at >= Some(base.time.int() / 1000));
-        self.seat.committed_takeover = own.and_then(|own| own.announcement.takeover);
-        self.seat.check_clearance(&runtime, &self.service.states.epochs)?;
-        let Self { seat, key, timing, limits, .. } = &*self;
-        let (timing, limits, epoch) = (*timing, *limits, &seat.epoch);
+        self.consensus_context.committed_incarnation = own.and_then(|own| own.announcement.incarnation);
+        self.consensus_context.check_clearance(&runtime, &self.service.states.epochs)?;
+        let Self { consensus_context, key, timing, limits, .. } = &*self;
+        let (timing, limits, epoch) = (*timing, *limits, &consensus_context.epoch);
         let (header, database) = (self.header.clone(), self.database.clone());
         let (mempool, service) = (self.mempool.clone(), self.service.clone());
-        let identity = p2p::Identity::new(epoch, seat.number, key)?;
-        let timekeeper = Timekeeper::new(epoch, seat.number, key, seat.clock_check.clone(), service.status.clone())?;
-        let note_exchange =
-            NoteExchange::new(epoch, seat.number, key, mempool.clone(), service.intake.backlog_notes().clone());
-        let mut certifier = Certifier::new(epoch, seat.number, key, service.clone(), seat.clock_check.clone())?;
+        let identity = p2p::Identity::new(epoch, consensus_context.number, key)?;
+        let timekeeper = Timekeeper::new(
+            epoch,
+            consensus_context.number,
+            key,
+            consensus_context.clock_check.clone(),
+            service.status.clone(),
+        )?;
+        let note_exchange = NoteExchange::new(
+            epoch,
+            consensus_context.number,
+            key,
+            mempool.clone(),
+            service.intake.backlog_notes().clone(),
+        );
+        let mut certifier = Certifier::new(
+            epoch,
+            consensus_context.number,
+            key,
+            service.clone(),
+            consensus_context.clock_check.clone(),
+        )?;
         let Links { channels, mut blocker } = links;
-        let peers = StaticProvider::new(0, (*seat.chain.servers).clone());
+        let peers = StaticProvider::new(0, (*consensus_context.chain.servers).clone());
         let config = p2p::Config {
             identity,
-            chain: &seat.chain,
-            routes: seat.routes.clone(),
+            chain: &consensus_context.chain,
+            routes: consensus_context.routes.clone(),
             status: service.status.clone(),
             bans: blocker.blocked(),
             peer_queue_bytes: limits.peer_queue_bytes,
         };
         let mut channels = p2p::start(runtime.child("p2p"), channels, config);
-        let clock_check = seat.clock_check.clone();
+        let clock_check = consensus_context.clock_check.clone();
 
-        let back_pressure = BackPressure::new(seat.number, seat.chain.servers.len(), limits.work_per_s);
+        let back_pressure =
+            BackPressure::new(consensus_context.number, consensus_context.chain.servers.len(), limits.work_per_s);
         let (orderer, final_blocks) = Orderer::new(
             self.terms(&saved),
-            seat.number,
+            consensus_context.number,
             &limits,
             mempool.clone(),
             certifier.watermark(),
             back_pressure.clone(),
             header.height,
         );
-        let (proposal_buffer, own) = ProposalBuffer::new(seat.key.clone());
+        let (proposal_buffer, own) = ProposalBuffer::new(consensus_context.key.clone());
         let (log, marshal) = Log::start(
             &runtime,
-            seat,
+            consensus_context,
             orderer.clone(),
             peers,
             blocker.clone(),
@@ -275,14 +307,14 @@ impl EpochRun {
         }
         // The log has nothing at the height of a snapshot until it has fetched that block, but may have older ones.
         let snapshot = database.anchor().map(|(header, finalization)| Anchor { header, finalization });
-        let snapshot = snapshot.filter(|anchor| anchor.header.height > seat.chain.base);
+        let snapshot = snapshot.filter(|anchor| anchor.header.height > consensus_context.chain.base);
         let anchors = snapshot.into_iter().chain(last_anchor(&log, &header, &saved).await);
         if let Some(proof) = epoch.proof() {
             service.states.offer_anchor(Some(Anchor { header: proof.header.clone(), finalization: Vec::new() }));
         }
         certifier.recall(&self.certificate, anchors.max_by_key(|anchor| anchor.header.height));
         let acknowledged = log.acknowledged().await;
-        tracing::info!(server = seat.number, epoch = epoch.number(), height = %header.height, "started");
+        tracing::info!(server = consensus_context.number, epoch = epoch.number(), height = %header.height, "started");
         service.status.executed_blocks().note_replay_end(log.end_of_run_at_start(header.height.max(acknowledged)));
         service.states.note_executed(&header, &saved);
         service.status.begin_epoch(if header.epoch == epoch.number() { header.view } else { 0 });
@@ -297,11 +329,11 @@ impl EpochRun {
         );
         let checking = runtime.child("clock_check").spawn(|_| check);
         let earlier = self.serve_earlier_log(&runtime);
-        service.feed.set_logs(Some(Logs { present: log.clone(), base: seat.chain.base, earlier }));
+        service.feed.set_logs(Some(Logs { present: log.clone(), base: consensus_context.chain.base, earlier }));
         let voting = [Channel::Votes, Channel::Certificates, Channel::MissingCertificates, Channel::Rejoin]
             .map(|channel| channels.take(channel));
         let [simplex, rejoin, noting] =
-            seat.vote(&runtime, &log, orderer.clone(), service.status.clone(), blocker, voting).await?;
+            consensus_context.vote(&runtime, &log, orderer.clone(), service.status.clone(), blocker, voting).await?;
 
         let (saving, savable, checkpointer) = execution::checkpointer(
             database.clone(),
@@ -317,29 +349,33 @@ impl EpochRun {
         let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());
         let relay = Relay {
             assembly: Assembly::new(
-                seat.chain.clone(),
+                consensus_context.chain.clone(),
                 Stock { mempool: mempool.clone(), unchecked: unchecked.clone() },
             ),
-            slow_asks: SlowAsks::new(seat.chain.servers.len(), seat.faults, millis(timing.round_timeout_ms) / 2),
+            slow_asks: SlowAsks::new(
+                consensus_context.chain.servers.len(),
+                consensus_context.faults,
+                millis(timing.round_timeout_ms) / 2,
+            ),
             intake: service.intake.clone(),
             mempool: mempool.clone(),
             orderer: orderer.clone(),
-            vote_tracker: seat.vote_tracker.clone(),
+            vote_tracker: consensus_context.vote_tracker.clone(),
             proposal_buffer,
             own,
         };
         let relayed = [Channel::Proposals, Channel::MissingTransactions].map(|channel| channels.take(channel));
         let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, relayed));
-        let others = seat.chain.servers.iter().filter(|&peer| *peer != seat.key).cloned();
+        let others = consensus_context.chain.servers.iter().filter(|&peer| *peer != consensus_context.key).cloned();
         let clock = runtime.child("pace");
-        let pace = Pace::new(move || clock.current(), others, seat.faults);
+        let pace = Pace::new(move || clock.current(), others, consensus_context.faults);
         let (gossip_out, gossip_in) = channels.take(Channel::Gossip);
         let gossip_in = Batches::new(gossip_out.clone(), gossip_in, pace.clone());
-        let (network, hearer) = (seat.chain.network, unchecked.clone());
+        let (network, hearer) = (consensus_context.chain.network, unchecked.clone());
         let hearing = runtime.child("hearing").spawn(move |runtime| hearer.hear(runtime, network, gossip_in, checker));
         let (to_certifier, executed) = mpsc::channel(1);
         let executor = Executor {
-            server: seat.number,
+            server: consensus_context.number,
             epoch: epoch.number(),
             final_height: header.height,
             acknowledged,
@@ -348,15 +384,15 @@ impl EpochRun {
             orderer,
             mempool,
             log,
-            vote_tracker: seat.vote_tracker.clone(),
+            vote_tracker: consensus_context.vote_tracker.clone(),
             service,
             saving,
             certifier: to_certifier,
             clock_check,
             blocks_kept: limits.blocks_kept,
             patience: millis(timing.catch_up_timeout_ms),
-            fetch_time: millis(timing.fetch_timeout_ms) * 2 * (seat.faults as u32 + 1),
-            dilation: seat.dilation.clone(),
+            fetch_time: millis(timing.fetch_timeout_ms) * 2 * (consensus_context.faults as u32 + 1),
+            dilation: consensus_context.dilation.clone(),
             stuck: None,
             priority: Priority::default(),
         };
@@ -375,7 +411,7 @@ impl EpochRun {
         let certifier = thread("certifier")
             .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
         let checkpointer = thread("saver").spawn(|runtime| checkpointer.run(runtime));
-        let proposes_soon = proposes_soon(seat, gossip.mempool.clone(), runtime.child("proposals"));
+        let proposes_soon = proposes_soon(consensus_context, gossip.mempool.clone(), runtime.child("proposals"));
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard, proposes_soon));
         let stamps = channels.take(Channel::Stamps);
         let stamping = thread("timekeeper")
@@ -402,7 +438,7 @@ impl EpochRun {
     }
 
     fn terms(&self, saved: &State) -> Terms {
-        let epoch = &self.seat.epoch;
+        let epoch = &self.consensus_context.epoch;
         let is_upgradable =
             || epoch.committee().0.len() <= EpochConfig::SERVERS_MAX && saved.catalogue().upgraded().is_some();
         let can_close = !self.rules.has_governance && is_upgradable();
@@ -416,13 +452,13 @@ impl EpochRun {
 
     /// Lets followers read the blocks of the epoch before, if this server was a validator in it.
     fn serve_earlier_log(&self, runtime: &Context<impl Engine, impl Machine>) -> mpsc::Sender<BlockRequest> {
-        let ((sender, requests), epoch) = (mpsc::channel(1), &self.seat.epoch);
+        let ((sender, requests), epoch) = (mpsc::channel(1), &self.consensus_context.epoch);
         let earlier =
             epoch.number().checked_sub(1).and_then(|number| self.service.states.epochs.get(epoch.founding(), number));
-        if let Some(seat) =
+        if let Some(consensus_context) =
             earlier.and_then(|epoch| ConsensusContext::new(&epoch, &self.key, self.timing, self.limits).ok())
         {
-            let (last, layout) = (self.seat.chain.base, seat.log_layout());
+            let (last, layout) = (self.consensus_context.chain.base, consensus_context.log_layout());
             runtime.child("earlier_log").spawn(async move |runtime| match Archives::open(&runtime, &layout).await {
                 Ok(archives) => archives.serve(last, requests).await,
                 Err(failure) => tracing::warn!("the blocks of the epoch before cannot be served: {failure}"),
@@ -433,25 +469,30 @@ impl EpochRun {
 
     fn announce(&self, runtime: &Context<impl Engine, impl Machine>) {
         let (machine, status) = (runtime.child("takeover"), self.service.status.clone());
-        // Until it has voted, an earlier folder may not have heard of its takeover.
-        let takeover = move || machine.known_takeover().filter(|_| status.has_voted());
+        // Until it has voted, an earlier folder may not have heard of its incarnation.
+        let incarnation = move || machine.known_incarnation().filter(|_| status.has_voted());
         let (service, key, advertised) = (self.service.clone(), self.key.clone(), self.advertised.clone());
-        let is_fence_shut = self.seat.handover.is_fence_shut.clone();
+        let is_fence_shut = self.consensus_context.handover.is_fence_shut.clone();
         // An open fence is locked while a vote goes to the disk.
         let is_replaced = move || is_fence_shut.try_lock().is_some_and(|is_shut| *is_shut);
         runtime
             .child("announcer")
-            .spawn(|clock| announcer::run(service, key, advertised, takeover, is_replaced, clock));
+            .spawn(|clock| announcer::run(service, key, advertised, incarnation, is_replaced, clock));
     }
 }
 
 /// Returns a function that says whether this server leads the open round or the one after it, and the next block is nearly due.
-fn proposes_soon<C: WallClock>(seat: &ConsensusContext, mempool: Mempool, clock: C) -> impl Fn() -> bool + use<C> {
-    let vote_tracker = seat.vote_tracker.clone();
-    let (chain, clock_check) = (seat.chain.clone(), seat.clock_check.clone());
-    let number = usize::from(seat.number);
+fn proposes_soon<C: WallClock>(
+    consensus_context: &ConsensusContext,
+    mempool: Mempool,
+    clock: C,
+) -> impl Fn() -> bool + use<C> {
+    let vote_tracker = consensus_context.vote_tracker.clone();
+    let (chain, clock_check) = (consensus_context.chain.clone(), consensus_context.clock_check.clone());
+    let number = usize::from(consensus_context.number);
     // Gossip is looked at once in each of its intervals, and checking it takes less than another.
-    let quiet = millis(seat.timing.block_interval_ms).saturating_sub(2 * millis(seat.timing.gossip_interval_ms));
+    let quiet = millis(consensus_context.timing.block_interval_ms)
+        .saturating_sub(2 * millis(consensus_context.timing.gossip_interval_ms));
     move || {
         let open_view = vote_tracker.certified_view() + 1;
         [open_view, open_view + 1].into_iter().any(|view| chain.leader_number(view) == number)
@@ -460,7 +501,7 @@ fn proposes_soon<C: WallClock>(seat: &ConsensusContext, mempool: Mempool, clock:
 }
 
 /// Fails if the saved state is another network's. A first state has no header, but the founding names its root.
-pub fn check_network(founding: &Founding, database: &Database, saved: &State) -> Result<(), Error> {
+pub fn check_network(founding: &Genesis, database: &Database, saved: &State) -> Result<(), Error> {
     let first = founding.header();
     let is_own = database.header().map_or(saved.root() == first.state, |header| header.network == first.network);
     if is_own { Ok(()) } else { Err(Error::OtherNetwork) }

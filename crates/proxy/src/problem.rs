@@ -55,9 +55,9 @@ impl Problem {
     }
 
     pub fn in_sql(sql: &str, error: SqlError) -> Self {
-        let SqlError { kind, span, problem, mend, may_be_outdated, .. } = error;
+        let SqlError { kind, span, problem, hint, may_be_outdated, .. } = error;
         let position = sql.get(..span.start).map(|before| before.chars().count() + 1);
-        Self { position, may_be_outdated, ..Self::new(sqlstate::of_error(kind), problem).hint(mend) }
+        Self { position, may_be_outdated, ..Self::new(sqlstate::of_error(kind), problem).hint(hint) }
     }
 
     /// Its position would count from the first argument, and not from the start of the statement.

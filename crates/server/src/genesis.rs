@@ -19,17 +19,19 @@ use std::{
     time::UNIX_EPOCH,
 };
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
+use troth_model::{Catalogue, Committee, Genesis, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
 use troth_trie::DiskStore;
 
-use super::{
-    address::{Address, servers_here},
-    folder,
-    folder::cannot,
-    settings::{Folder, Settings},
-    tls::enable_tls,
+use crate::{
+    Error,
+    folder::{self, cannot},
+    settings::{
+        Folder, Settings,
+        address::{Address, servers_here},
+    },
+    transport::tls::enable_tls,
+    vote_record,
 };
-use crate::{Error, vote_record};
 use draft::Draft;
 use troth_node::{Limits, Timing, peer_keys};
 
@@ -89,7 +91,7 @@ pub fn found_with<E: From<Error>>(
     let draft = Draft::of(dir)?;
     let tries = first_state(&draft, &plan, first_rows)?;
     let time = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default());
-    let founding = Founding { time, committee, catalogue: plan.catalogue.hash(), tries };
+    let founding = Genesis { time, committee, catalogue: plan.catalogue.hash(), tries };
     let network = Network {
         id: founding.id(),
         servers: https.iter().map(|address| ServerAddress { url: format!("http://{address}") }).collect(),

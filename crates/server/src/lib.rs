@@ -3,63 +3,47 @@
 //! [`found`] writes the folders of a new network, and [`run()`] runs the validator of one folder. A [`Mirror`] serves the
 //! same API without a vote.
 
-mod address;
-pub mod backup;
-mod block_log;
-mod blocking;
-mod capacity;
+mod api;
 #[cfg(test)]
 mod cost_search;
-mod diagnosis;
 mod error;
-mod file_headers;
 mod folder;
 mod genesis;
-mod handshake;
-mod http;
-mod low_disk;
-mod machine;
+mod host;
+mod lifecycle;
+mod membership;
 mod memory;
 mod mirror;
-mod monitoring;
-mod native;
-mod old_logs;
-mod page_cache;
-mod peers;
-#[doc(hidden)]
-pub mod platform;
-mod position;
-mod preflight;
-mod process;
-mod retired_key;
-mod roles;
-mod roster;
-mod run;
-mod salvage;
-mod second_history;
+mod p2p;
+mod recovery;
 mod settings;
-mod sockets;
-mod state_sync;
-mod supervisor;
-pub mod tls;
-mod usage;
+mod transport;
+mod validator;
 mod vote_record;
 
+pub use api::Status;
 pub use error::{BackupError, Error};
 pub use genesis::{
     Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, join_running, rebuild_genesis,
 };
+pub use host::{
+    sockets::make_room_for_sockets,
+    usage::{Usage, cpu_time, disk_bytes},
+};
 #[doc(hidden)]
-pub use http::fuzzing as http_fuzzing;
-pub use http::{Status, cors};
+pub use lifecycle::platform;
+pub use membership::roster::{network_of_newest_committee, updated_network};
 pub use memory::fit_to_memory;
 pub use mirror::Mirror;
-pub use process::{run, run_simulated};
-pub use roster::{network_of_newest_committee, updated_network};
-pub use salvage::Salvage;
-pub use second_history::{Restart, allow_second_history};
+pub use recovery::{
+    backup,
+    salvage::Salvage,
+    second_history::{Restart, allow_second_history},
+    state_sync::{Rebuilt, rebuild_from_backup},
+};
 pub use settings::advertised_url;
-pub use sockets::make_room_for_sockets;
-pub use state_sync::{Rebuilt, rebuild_from_backup};
-pub use usage::{Usage, cpu_time, disk_bytes};
+#[doc(hidden)]
+pub use transport::fuzzing as http_fuzzing;
+pub use transport::{cors, tls};
+pub use validator::process::{run, run_simulated};
 pub use vote_record::{allow_first_start, bound_liars, declare_restored, erase_from_memory, shared_memory, vouch};

@@ -11,17 +11,17 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use troth_database::MemoryBudget;
 use troth_trie::ReadBudget;
 
-use super::http::{CHEAP_PAGES, COLD_THREADS};
 use crate::{
     Error,
+    api::{CHEAP_PAGES, COLD_THREADS},
     folder::{DATA, EXECUTED},
-    roster::Roster,
+    membership::roster::Roster,
 };
 use troth_node::{CacheBytes, Limits, execution::give_back_at_once};
 
 /// The least that can be divided. With 384 MB, a flood of scans and connections killed a server whose tries were full.
 const DIVIDED_BYTES_MIN: u64 = 512_000_000;
-/// The worst block while it is executed, the crown nodes that the two blocks before it replaced, and the blocks that wait,
+/// The worst block while it is executed, the interior nodes that the two blocks before it replaced, and the blocks that wait,
 /// for the executor or in the log.
 const BLOCKS_RESERVE_BYTES: u64 = 426_000_000;
 /// The part of that which light blocks do not need. Tails use it until a heavy block comes.
@@ -397,7 +397,7 @@ mod tests {
         assert!((100_000..300_000).contains(&tails_after_saves(Some(1))));
     }
 
-    /// A row takes at least 6 bytes of the crowns' share and 9 µs to fetch, and the chain makes four blocks a second.
+    /// A row takes at least 6 bytes of the interiors' share and 9 µs to fetch, and the chain makes four blocks a second.
     #[test]
     fn the_log_outlasts_a_state_sync_of_the_largest_state_even_if_that_is_25_times_slower_than_usual() {
         for memory in [512_000_000, 1_620_000_000, 2_925_000_000, 6_500_000_000] {
@@ -410,7 +410,7 @@ mod tests {
     /// 2 s between them, and lingers for 3 s.
     #[test]
     fn a_server_of_2925_mb_holds_its_visitors_at_twice_the_peak_with_three_servers_dead() {
-        use crate::http::{IDLE_BYTES, REQUEST_BYTES};
+        use crate::api::{IDLE_BYTES, REQUEST_BYTES};
         let queries_per_s = 100_000 / 9;
         let connections = queries_per_s / 5 * 11_500 / 1000;
         let needed = connections * IDLE_BYTES + queries_per_s / 10 * (REQUEST_BYTES + 10_000);

@@ -6,7 +6,7 @@
 //!     └──────────── batches of nonces, and transactions ─────────┘
 //! ```
 //!
-//! A validator's folder is run in the same way while it cannot vote: see [`crate::roles`].
+//! A validator's folder is run in the same way while it cannot vote: see [`crate::lifecycle::roles`].
 //! It keeps no log: all that it has not saved can be pulled again. See `journal/mirrors.md`.
 
 mod folder;
@@ -33,21 +33,24 @@ use troth_database::StoreError;
 use troth_model::{Header, Height, Network, ServerAddress, Timestamp};
 use troth_trie::DiskStore;
 
-use super::{
-    address::{Address, servers_here},
-    blocking,
+use crate::{
+    Error, api,
     folder::{DATA, LOG, STATE, cannot},
-    http, memory,
-    platform::Port,
-    position::saved_replica,
-    roles::{self, Operator},
-    roster::Roster,
-    state_sync::{self, ownership},
-    supervisor::{keep_running, until_stopped},
-    tls,
-    usage::Meter,
+    host::{blocking, usage::Meter},
+    lifecycle::{
+        platform::Port,
+        roles::{self, Operator},
+        supervisor::{keep_running, until_stopped},
+    },
+    membership::roster::Roster,
+    memory,
+    recovery::{
+        position::saved_replica,
+        state_sync::{self, ownership},
+    },
+    settings::address::{Address, servers_here},
+    transport::tls,
 };
-use crate::Error;
 use folder::Settings;
 use follower::Follower;
 use own_log::OwnLog;
@@ -98,10 +101,10 @@ impl Mirror {
         keep_running(dir, id, memory_bytes, servers, metrics_listen, |phones, threads, trouble, attempts| {
             let acceptor =
                 tls::Acceptor::resume(&mut acceptor, dir, tls.as_ref(), (&self.network, None), phones.handle())?;
-            let listener = phones.block_on(async { http::Listener::bind(self.listen) });
+            let listener = phones.block_on(async { api::Listener::bind(self.listen) });
             let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;
             let (listener, meter) = (listener.with_acceptor(acceptor), Meter::start(phones.handle(), dir));
-            let port = Box::new(|endpoints| http::serve(listener, threads.handles(), meter, endpoints));
+            let port = Box::new(|endpoints| api::serve(listener, threads.handles(), meter, endpoints));
             following.serve((port, attempts), phones, trouble, stop.as_mut())
         })
     }
@@ -138,7 +141,7 @@ impl Following<'_> {
         if let Some(voted) = self.operator.and_then(|operator| operator.candidate) {
             service.status.note_suspect(voted.lock().is_suspect());
         }
-        port(http::Endpoints { service: service.clone(), roster: roster.clone(), validator: None, timing, limits });
+        port(api::Endpoints { service: service.clone(), roster: roster.clone(), validator: None, timing, limits });
 
         let refresh =
             async { if self.is_validator() { roster.refresh_briefly().await } else { roster.refresh().await } };
@@ -238,7 +241,7 @@ impl Following<'_> {
         };
         // It pulls on this thread, so that no crowd of clients delays a block. Each side ends when the other does.
         let (followed, ended) = blocking::join(phones, follower.run(replica, pulled), watch);
-        roster.follow(upstreams.servers.certifier().trust().proofs());
+        roster.follow(upstreams.servers.signature_cache().trust().proofs());
         ended.map_or(Ok(()), |ended| followed.and(ended))
     }
 
@@ -256,17 +259,17 @@ impl Following<'_> {
         let replica = saved_replica(trust.founding(), database, saved, epochs)?;
         let (database, saved) = (replica.database(), replica.state());
         ownership::label(dir, trust.founding(), &[DATA])?;
-        super::capacity::warn(dir, database, saved, &limits)?;
+        crate::host::capacity::warn(dir, database, saved, &limits)?;
         self.check_proofs_against(replica.header())?;
         roster.learn(epochs, saved);
         // A validator without a folder for its log fetches a state, which a candidate must not have to do on its admission.
         if self.operator.is_some_and(|operator| roster.last_epoch_of(operator.key.public()).is_none()) {
             ownership::label(dir, trust.founding(), &[LOG])?;
         }
-        let certifier = upstreams.servers.certifier();
-        certifier.follow(roster.trust().proofs()).map_err(|why| Error::Failed(why.to_string()))?;
-        roster.follow(certifier.trust().proofs());
-        epochs.catch_up_with(&certifier.trust());
+        let signature_cache = upstreams.servers.signature_cache();
+        signature_cache.follow(roster.trust().proofs()).map_err(|why| Error::Failed(why.to_string()))?;
+        roster.follow(signature_cache.trust().proofs());
+        epochs.catch_up_with(&signature_cache.trust());
         Ok(replica)
     }
 
@@ -328,7 +331,7 @@ impl Following<'_> {
             // The chain may be waiting for this server, so it cannot wait for a recent header. It answers no client.
             () = self.becomes_validator() => {
                 let trust = self.roster.trust();
-                upstreams.servers.certifier().follow(trust.proofs()).map_err(|why| Error::Failed(why.to_string()))?;
+                upstreams.servers.signature_cache().follow(trust.proofs()).map_err(|why| Error::Failed(why.to_string()))?;
                 if own.epoch == trust.epoch() {
                     return Err(Error::NewRole);
                 }

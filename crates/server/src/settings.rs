@@ -1,5 +1,6 @@
 //! A validator's settings, key and network, as its folder holds them.
 
+pub mod address;
 #[cfg(test)]
 mod reference;
 
@@ -10,9 +11,9 @@ use troth_node::{Limits, Timing};
 
 use crate::{
     Error,
-    address::Address,
     folder::{KEY, LOG, NETWORK, SETTINGS, bad_file, cannot, create, parse, write_key, write_network},
-    tls,
+    settings::address::Address,
+    transport::tls,
 };
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -105,7 +106,7 @@ impl Folder {
                 url: Some(url.clone()),
                 peer_address: Some(peer.to_string()),
                 rules: 0,
-                takeover: None,
+                incarnation: None,
             })
             .is_sound()
         {

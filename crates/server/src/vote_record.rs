@@ -26,8 +26,8 @@
 //! A new folder has no genuine mark, since it would look the same long after the network's first start. Its founding leaves
 //! a token instead, and the start that uses that up writes the first mark.
 //!
-//! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt. If a
-//! candidate drew that takeover only to end its suspicion, the name also holds the one that it had committed before, or 0.
+//! The name of one more file is the highest incarnation that this folder knows of. That file is no ground for doubt. If a
+//! candidate drew that incarnation only to end its suspicion, the name also holds the one that it had committed before, or 0.
 
 mod awaited;
 mod candidate;
@@ -47,12 +47,12 @@ use std::{
 };
 use troth_model::{Network, SecretKey};
 
-use super::{
+use crate::{
+    Error,
     folder::{KEY, NETWORK, VOTED, cannot, parse},
-    roster::Roster,
+    membership::roster::Roster,
     settings::Folder,
 };
-use crate::Error;
 pub use awaited::Awaited;
 pub use claim::Claim;
 use mark::{Fingerprint, Mark, all_numbers, family_of, numbers};
@@ -66,7 +66,7 @@ use troth_node::{Clearance, Step, VoteRecord};
 const RESTORED: &str = "restored";
 const LIARS: &str = "liars-";
 const SECOND_HISTORY: &str = "second-history-";
-const TAKEOVER: &str = "takeover-";
+const INCARNATION: &str = "takeover-";
 /// A mark in the making.
 const DRAFT: &str = "draft";
 const INNER_FILE: &str = "identity";
@@ -119,8 +119,8 @@ pub fn is_original(dir: &Path) -> Result<bool, Error> {
     let voted = VoteRecordFolder::read(dir).map_err(cannot("read", &dir.join(VOTED)))?;
     // A vouching makes a copy's mark genuine, and its start then takes over at that mark's view.
     let is_own = |mark: Mark| {
-        let takeover = troth_node::consensus::takeover_at(mark.vote.view, voted.takeover);
-        !mark.is_vouched && mark.vote != Step::default() && voted.takeover < Some(takeover)
+        let incarnation = troth_node::consensus::incarnation_at(mark.vote.view, voted.incarnation);
+        !mark.is_vouched && mark.vote != Step::default() && voted.incarnation < Some(incarnation)
     };
     Ok(!voted.is_in_doubt() && voted.genuine().is_some_and(|(_, mark)| is_own(mark)))
 }
@@ -203,11 +203,11 @@ pub struct VoteRecordFolder {
     first_start_token: Token,
     bound_token: Token,
     awaited: Awaited,
-    takeover: Option<u64>,
-    /// See [`Self::has_committed_takeover`].
-    earlier_takeover: Option<u64>,
-    /// The takeover that a candidate has drawn since its machine's last boot, until the chain has it.
-    drawn_takeover: Option<u64>,
+    incarnation: Option<u64>,
+    /// See [`Self::has_committed_incarnation`].
+    earlier_incarnation: Option<u64>,
+    /// The incarnation that a candidate has drawn since its machine's last boot, until the chain has it.
+    drawn_incarnation: Option<u64>,
     drawn_token: Token,
     /// This process began with an operator's word.
     was_vouched_for: bool,
@@ -254,7 +254,7 @@ impl VoteRecordFolder {
         let found = mark.and_then(|mark| self.copy.clearance_of(mark));
         let is_first_start = self.vote_record() == VoteRecord::Missing
             && self.entries.iter().any(|entry| self.first_start_token.names(&entry.path));
-        self.recall_drawn_takeover(mark)?;
+        self.recall_drawn_incarnation(mark)?;
 
         let has_token = |entry: &Entry| entry.bound.is_none() || self.bound_token.names(&entry.path);
         let is_bound_stale = !self.entries.iter().all(has_token) || self.allows_second_history() && found.is_none();
@@ -273,11 +273,11 @@ impl VoteRecordFolder {
 
         match mark.zip(found).filter(|_| !self.is_in_doubt()) {
             Some((mark, clearance)) if is_vouched => {
-                // The word may be for a copy. A takeover that is not before the last vote has each start announce a
+                // The word may be for a copy. An incarnation that is not before the last vote has each start announce a
                 // higher one. This comes first, so that a crash cannot leave the copy unannounced.
-                let takeover = troth_node::consensus::takeover_at(mark.vote.view, self.takeover);
-                if self.takeover < Some(takeover) {
-                    self.record_takeover(takeover)?;
+                let incarnation = troth_node::consensus::incarnation_at(mark.vote.view, self.incarnation);
+                if self.incarnation < Some(incarnation) {
+                    self.record_incarnation(incarnation)?;
                 }
                 self.write_alone(mark.vote, mark.promise)?;
                 (self.clearance, self.was_vouched_for) = (Some(clearance), true);
@@ -441,35 +441,36 @@ impl VoteRecordFolder {
         !std::mem::replace(&mut self.is_vouching_taken, true) && self.was_vouched_for
     }
 
-    pub fn takeover(&self) -> Option<u64> {
-        self.takeover
+    pub fn incarnation(&self) -> Option<u64> {
+        self.incarnation
     }
 
-    /// Whether `committed` was this candidate's own takeover, and it has drawn later ones only to end a suspicion.
-    pub fn has_committed_takeover(&self, committed: Option<u64>) -> bool {
-        self.earlier_takeover == Some(committed.unwrap_or(0))
+    /// Whether `committed` was this candidate's own incarnation, and it has drawn later ones only to end a suspicion.
+    pub fn has_committed_incarnation(&self, committed: Option<u64>) -> bool {
+        self.earlier_incarnation == Some(committed.unwrap_or(0))
     }
 
-    /// Replaces the view of the highest takeover that this folder knows of, durably.
-    pub fn record_takeover(&mut self, view: u64) -> io::Result<()> {
-        self.write_takeover(view, self.earlier_takeover.filter(|_| self.takeover == Some(view)))
+    /// Replaces the view of the highest incarnation that this folder knows of, durably.
+    pub fn record_incarnation(&mut self, view: u64) -> io::Result<()> {
+        self.write_incarnation(view, self.earlier_incarnation.filter(|_| self.incarnation == Some(view)))
     }
 
-    fn write_takeover(&mut self, view: u64, earlier: Option<u64>) -> io::Result<()> {
-        let path = self.takeover_path(view, earlier);
+    fn write_incarnation(&mut self, view: u64, earlier: Option<u64>) -> io::Result<()> {
+        let path = self.incarnation_path(view, earlier);
         self.create()?;
         let mut file = File::create(&path)?;
         file.write_all(self.server.as_bytes())?;
         file.sync_all()?;
-        let old = self.takeover.map(|old| self.takeover_path(old, self.earlier_takeover));
+        let old = self.incarnation.map(|old| self.incarnation_path(old, self.earlier_incarnation));
         old.filter(|old| *old != path).map_or(Ok(()), |old| remove(&old))?;
         sync(&self.path)?;
-        (self.takeover, self.earlier_takeover) = (Some(view), earlier);
+        (self.incarnation, self.earlier_incarnation) = (Some(view), earlier);
         Ok(())
     }
 
-    fn takeover_path(&self, view: u64, earlier: Option<u64>) -> PathBuf {
-        self.path.join(format!("{TAKEOVER}{view}{}", earlier.map(|earlier| format!("-{earlier}")).unwrap_or_default()))
+    fn incarnation_path(&self, view: u64, earlier: Option<u64>) -> PathBuf {
+        self.path
+            .join(format!("{INCARNATION}{view}{}", earlier.map(|earlier| format!("-{earlier}")).unwrap_or_default()))
     }
 
     pub fn liars_max(&self) -> Option<usize> {
@@ -544,10 +545,10 @@ impl VoteRecordFolder {
         self.write_bound(&format!("{LIARS}{liars}-"))
     }
 
-    /// The views of the first history say nothing of takeovers in the second.
+    /// The views of the first history say nothing of incarnations in the second.
     fn begin_second_history(&mut self) -> io::Result<()> {
-        let earlier = self.earlier_takeover.take();
-        self.takeover.take().map_or(Ok(()), |view| remove(&self.takeover_path(view, earlier)))?;
+        let earlier = self.earlier_incarnation.take();
+        self.incarnation.take().map_or(Ok(()), |view| remove(&self.incarnation_path(view, earlier)))?;
         self.write_bound(SECOND_HISTORY)
     }
 
@@ -583,15 +584,16 @@ impl VoteRecordFolder {
 
     fn read(dir: &Path) -> io::Result<Self> {
         let dir = &dir.canonicalize()?;
-        let (path, server, mut entries, mut takeover) = (dir.join(VOTED), server_of(dir), Vec::new(), None);
+        let (path, server, mut entries, mut incarnation) = (dir.join(VOTED), server_of(dir), Vec::new(), None);
         let listed = if path.try_exists()? { Some(fs::read_dir(&path)?) } else { None };
         for entry in listed.into_iter().flatten() {
             let entry = entry?;
-            let as_takeover = entry.file_name().to_str().and_then(|name| all_numbers(name.strip_prefix(TAKEOVER)?));
-            if let Some([view, earlier @ ..]) = as_takeover.as_deref() {
-                // One of another key or network does not count. To know of too few takeovers can only cause a wait.
+            let as_incarnation =
+                entry.file_name().to_str().and_then(|name| all_numbers(name.strip_prefix(INCARNATION)?));
+            if let Some([view, earlier @ ..]) = as_incarnation.as_deref() {
+                // One of another key or network does not count. To know of too few incarnations can only cause a wait.
                 let is_own = fs::read(entry.path()).is_ok_and(|of| of == server.as_bytes());
-                takeover = takeover.max(is_own.then_some((*view, earlier.first().copied())));
+                incarnation = incarnation.max(is_own.then_some((*view, earlier.first().copied())));
                 continue;
             }
             // An older mark names no server.
@@ -621,9 +623,9 @@ impl VoteRecordFolder {
             entries,
             family,
             server,
-            takeover: takeover.map(|(view, _)| view),
-            earlier_takeover: takeover.and_then(|(_, earlier)| earlier),
-            drawn_takeover: None,
+            incarnation: incarnation.map(|(view, _)| view),
+            earlier_incarnation: incarnation.and_then(|(_, earlier)| earlier),
+            drawn_incarnation: None,
             was_vouched_for: false,
             is_vouching_taken: false,
             has_voted: false,
@@ -675,7 +677,7 @@ impl VoteRecordFolder {
 
     /// The grounds for a doubt go last, so that a crash before then leaves the doubt.
     fn write(&mut self, vote: Step, promise: Step, is_vouched: bool) -> io::Result<Mark> {
-        self.forget_drawn_takeover()?;
+        self.forget_drawn_incarnation()?;
         let (old, identity) = match self.genuine() {
             Some((path, mark)) => (path.into(), mark.identity),
             None => self.draft()?,

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 use troth_database::{Database, MemoryBudget, StateBuilder, work};
 use troth_model::{
-    Catalogue, Column, ColumnId, Comparison, Condition, Founding, Hash, Rule, RuleKind, SecretKey, SignedTransaction,
+    Catalogue, Column, ColumnId, Comparison, Condition, Genesis, Hash, Rule, RuleKind, SecretKey, SignedTransaction,
     Statement, Table, TableId, Timestamp, Transaction, Type, Value,
 };
 use troth_trie::MemoryStore;
@@ -27,7 +27,7 @@ const TEXT: ColumnId = ColumnId(3);
 pub struct Ballast {
     network: Hash,
     table: TableId,
-    founding: Founding,
+    founding: Genesis,
     first_state: Arc<MemoryStore>,
 }
 
@@ -61,7 +61,7 @@ impl Ballast {
         (1..=count).map(key)
     }
 
-    pub fn new(founding: &Founding, catalogue: &Catalogue, first_state: &Arc<MemoryStore>) -> Self {
+    pub fn new(founding: &Genesis, catalogue: &Catalogue, first_state: &Arc<MemoryStore>) -> Self {
         let (table, _) = catalogue.find(TABLE_NAME).expect("the catalogue has the table");
         Self { network: founding.id(), table, founding: founding.clone(), first_state: first_state.clone() }
     }

@@ -16,7 +16,7 @@ use commonware_p2p::{Recipients, simulated::SplitOrigin};
 use std::time::Duration;
 use troth_database::Allowance;
 use troth_model::{
-    Founding, Hash, HeaderDomain, HeaderId, Height, SecretKey, SignedTransaction, Statement, TableId, Timestamp,
+    Genesis, Hash, HeaderDomain, HeaderId, Height, SecretKey, SignedTransaction, Statement, TableId, Timestamp,
     Transaction, Value, wire,
 };
 use troth_node::{Channel, Head, HeaderMessage, Limits, PeerKey, now};
@@ -83,7 +83,7 @@ impl Misbehaviour {
 }
 
 impl ByzantineNode {
-    pub fn new(misbehaviour: Misbehaviour, founding: &Founding, key: &SecretKey) -> Self {
+    pub fn new(misbehaviour: Misbehaviour, founding: &Genesis, key: &SecretKey) -> Self {
         Self {
             misbehaviour,
             network: founding.id(),

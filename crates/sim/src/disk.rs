@@ -25,7 +25,7 @@ pub struct Voted {
     pub record: VoteRecord,
     pub promise: Step,
     pub liars_max: Option<usize>,
-    pub takeover: Option<u64>,
+    pub incarnation: Option<u64>,
 }
 
 impl Voted {
@@ -72,7 +72,7 @@ impl Disk {
     pub fn vouched_for(self) -> Self {
         let mut voted = *self.voted.lock();
         if let VoteRecord::Last(vote) = voted.record {
-            voted.takeover = voted.takeover.max(Some(vote.view));
+            voted.incarnation = voted.incarnation.max(Some(vote.view));
         }
         Self { voted: Arc::new(Mutex::new(voted)), ..self }
     }

@@ -72,7 +72,7 @@ impl Simulation {
     pub fn announcement(&self, server: usize, rules: u16, last_at: Option<i64>) -> SignedTransaction {
         let address = self.wires.shared.internet.address_of(server);
         let (url, peer_address) = (Some(address.url()), Some(address.peer()));
-        let announcement = Announcement { url, peer_address, rules, takeover: None };
+        let announcement = Announcement { url, peer_address, rules, incarnation: None };
         let statements = vec![Statement::Govern(Governance::Announce { announcement, last_at })];
         let (key, expiry) = (self.key(server), self.now().after(Duration::from_secs(120)));
         Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements }

@@ -4,7 +4,7 @@ use rand::RngExt;
 use std::{sync::Arc, time::Duration};
 use troth_database::{Quota, StateBuilder};
 use troth_model::{
-    Catalogue, Column, ColumnId, Committee, Comparison, Condition, Founding, Network, Rules, SecretKey,
+    Catalogue, Column, ColumnId, Committee, Comparison, Condition, Genesis, Network, Rules, SecretKey,
     SignedTransaction, Statement, Table, TableId, Timestamp, Transaction, Type, system,
 };
 use troth_trie::MemoryStore;
@@ -71,7 +71,7 @@ impl Founded {
         if let Some(quota) = quota {
             genesis.add_quotas(|_| quota).expect("the quota is above 0");
         }
-        let founding = Founding {
+        let founding = Genesis {
             time: Timestamp(0),
             committee: Committee(server_keys[..servers].iter().map(SecretKey::public).collect()),
             catalogue: catalogue.hash(),

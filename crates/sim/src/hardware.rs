@@ -135,12 +135,12 @@ impl Machine for Hardware {
         self.change_record(|voted| voted.record = VoteRecord::Doubtful)
     }
 
-    fn known_takeover(&self) -> Option<u64> {
-        self.voted.lock().takeover
+    fn known_incarnation(&self) -> Option<u64> {
+        self.voted.lock().incarnation
     }
 
-    fn record_takeover(&self, view: u64) -> io::Result<()> {
-        self.voted.lock().takeover = Some(view);
+    fn record_incarnation(&self, view: u64) -> io::Result<()> {
+        self.voted.lock().incarnation = Some(view);
         Ok(())
     }
 }

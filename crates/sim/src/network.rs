@@ -8,7 +8,7 @@ use commonware_runtime::{IoBuf, Supervisor, deterministic::Context};
 use commonware_utils::{NZUsize, ordered::Set, probability};
 use parking_lot::Mutex;
 use std::{ops::Deref, sync::Arc, time::Duration};
-use troth_model::{Committee, Founding, Height, PublicKey, SecretKey, Timestamp, wire};
+use troth_model::{Committee, Genesis, Height, PublicKey, SecretKey, Timestamp, wire};
 use troth_node::{Channel, Envelope, Epoch, Epochs, Head, Links, PeerKey, PerChannel, epoch_tag, now, split_epoch_tag};
 
 use super::{
@@ -26,12 +26,12 @@ pub const USUAL_LINK: Link =
 /// Within one site.
 pub const SHORT_LINK: Link = Link { latency: Duration::from_millis(1), jitter: Duration::ZERO, ..USUAL_LINK };
 /// A restarted server's question is a number and a 0. Each answer begins with that number and a 1. A second has a 2 there,
-/// a takeover a 3, a reminder of takeovers a 4, a renewal of a lease a 5, a grant a 6, a whole disk's answer a 7, and a promise an 8.
+/// an incarnation a 3, a reminder of incarnations a 4, a renewal of a lease a 5, a grant a 6, a whole disk's answer a 7, and a promise an 8.
 const NUMBER_BYTES: usize = 8;
 const SECOND_TAG: u8 = 2;
-const TAKEOVER_TAG: u8 = 3;
+const INCARNATION_TAG: u8 = 3;
 const REMINDER_TAG: u8 = 4;
-/// An optional nonce follows, and then an optional takeover.
+/// An optional nonce follows, and then an optional incarnation.
 const GRANT_TAG: u8 = 6;
 /// The rest of an answer that says that nothing was ever signed, and that the witness is not voting either.
 const BLANK_TESTIMONY: [u8; 7] = [1, 0, 0, 0, 0, 0, 0];
@@ -46,7 +46,7 @@ type TappedLinks<Forwarder> = Links<
     simulated::Control<PeerKey, Context>,
 >;
 
-/// Whether the original gets what a peer sends, and not the copy. The second argument is set for inquiries and takeovers.
+/// Whether the original gets what a peer sends, and not the copy. The second argument is set for inquiries and incarnations.
 pub type Route = fn(usize, bool) -> bool;
 
 #[derive(Clone)]
@@ -86,13 +86,13 @@ pub enum NetworkFault {
     TraitorsPassForWhole,
     /// No vote arrives, so the chain stands still. Blocks and certificates do.
     NoVotes,
-    /// Nobody hears of a takeover, so no copy can finish its start.
-    NoTakeovers,
+    /// Nobody hears of an incarnation, so no copy can finish its start.
+    NoIncarnations,
     /// The only grants of a lease that arrive are those that were asked for.
     OnlyRenewals,
     /// These servers vote, but grant no lease.
     NoGrantsFrom(&'static [usize]),
-    /// This server grants every view, and shows no takeover.
+    /// This server grants every view, and shows no incarnation.
     FalseGrantsFrom(usize),
     /// No leader supplies the transactions that a voter lacks.
     NoAsks,
@@ -141,7 +141,7 @@ impl Deref for Tap<'_> {
 }
 
 impl Wires {
-    pub async fn new(runtime: &Context, founding: &Founding, keys: &[SecretKey]) -> Self {
+    pub async fn new(runtime: &Context, founding: &Genesis, keys: &[SecretKey]) -> Self {
         let all = Committee(keys.iter().map(SecretKey::public).collect());
         let addresses = troth_node::peer_keys(&all).expect("the keys are sound");
         let config = simulated::Config {
@@ -419,7 +419,7 @@ impl Tap<'_> {
             None | Some(NetworkFault::TraitorsPassForWhole | NetworkFault::RelaysTamper(_)) => true,
             Some(NetworkFault::InquiriesOnly | NetworkFault::BlankInquiriesOnly) => channel == Channel::Rejoin,
             Some(NetworkFault::NoVotes) => channel != Channel::Votes,
-            Some(NetworkFault::NoTakeovers) => !matches!(tag, Some(TAKEOVER_TAG | REMINDER_TAG)),
+            Some(NetworkFault::NoIncarnations) => !matches!(tag, Some(INCARNATION_TAG | REMINDER_TAG)),
             Some(NetworkFault::OnlyRenewals) => tag != Some(GRANT_TAG) || bytes[NUMBER_BYTES + 1] == 1,
             Some(NetworkFault::NoGrantsFrom(misers)) => !misers.contains(&self.server) || tag != Some(GRANT_TAG),
             Some(NetworkFault::FalseGrantsFrom(liar)) => self.server != liar || tag != Some(REMINDER_TAG),

@@ -3,7 +3,7 @@
 use commonware_runtime::{Handle, Spawner, Supervisor, deterministic};
 use futures_util::{FutureExt, future};
 use std::path::Path;
-use troth_model::{Founding, SecretKey};
+use troth_model::{Genesis, SecretKey};
 use troth_node::{Context, Error, Limits, LogFailure, Server, Service, Timing, now};
 
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 /// One machine, as it was when its server was started.
 pub struct Launcher {
     pub server: usize,
-    pub founding: Founding,
+    pub founding: Genesis,
     pub key: SecretKey,
     pub wires: Wires,
     pub disk: Disk,

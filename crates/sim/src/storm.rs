@@ -437,7 +437,7 @@ impl Storm<'_> {
             if let Some(newest) = self.newest(server) {
                 self.record.observe(self.simulation, server, &newest.header);
                 let vote = self.simulation.last_vote(server);
-                let is_settled = !self.lacks_takeover_of(server);
+                let is_settled = !self.lacks_incarnation_of(server);
                 self.servers[server].forgetful_since.take_if(|since| vote > *since && vote.is_final && is_settled);
             }
         }

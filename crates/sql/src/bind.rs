@@ -249,9 +249,9 @@ impl<'a> Binder<'a> {
         match (found.next(), found.next()) {
             (Some((named, index)), None) => Ok((named.slots.start + index, &named.table.columns[index])),
             (Some((one, _)), Some((other, _))) => {
-                let mend = format!("write {}.{text} or {}.{text}", one.name, other.name);
+                let hint = format!("write {}.{text} or {}.{text}", one.name, other.name);
                 Err(span
-                    .mistake(format!("more than one table has a column `{text}`"), mend)
+                    .mistake(format!("more than one table has a column `{text}`"), hint)
                     .of(ErrorKind::AmbiguousColumn))
             }
             (None, _) if tables.is_empty() => Err(span

@@ -6,7 +6,7 @@ use troth_model::Undefined;
 
 /// SQL that was refused. Nothing of it has been sent or applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("line {line}, column {column}: {problem}; {mend}")]
+#[error("line {line}, column {column}: {problem}; {hint}")]
 pub struct SqlError {
     pub kind: ErrorKind,
     /// The bytes of the text that are at fault. Empty when something is missing at the end.
@@ -16,7 +16,7 @@ pub struct SqlError {
     /// In characters, counted from 1.
     pub column: usize,
     pub problem: String,
-    pub mend: String,
+    pub hint: String,
     /// Whether a newer catalogue might make the statement valid.
     pub may_be_outdated: bool,
 }
@@ -82,8 +82,8 @@ impl ValueError {
                 span.mistake(undefined.to_string(), "change the numbers").of(ErrorKind::Arithmetic(undefined))
             }
             Self::Invalid(kind, message) => {
-                let (problem, mend) = message.split_once("; ").unwrap_or((message, "change the arguments"));
-                span.mistake(problem, mend).of(kind)
+                let (problem, hint) = message.split_once("; ").unwrap_or((message, "change the arguments"));
+                span.mistake(problem, hint).of(kind)
             }
         }
     }
@@ -102,19 +102,19 @@ impl Span {
     }
 
     /// A syntax error, unless [`Mistake::of`] gives it another kind.
-    pub fn mistake(self, problem: impl Into<String>, mend: impl Into<String>) -> Mistake {
-        Mistake { kind: ErrorKind::Syntax, span: self, problem: problem.into(), mend: mend.into() }
+    pub fn mistake(self, problem: impl Into<String>, hint: impl Into<String>) -> Mistake {
+        Mistake { kind: ErrorKind::Syntax, span: self, problem: problem.into(), hint: hint.into() }
     }
 
-    pub fn unsupported(self, problem: &str, mend: &str) -> Mistake {
-        self.mistake(problem, mend).of(ErrorKind::Unsupported)
+    pub fn unsupported(self, problem: &str, hint: &str) -> Mistake {
+        self.mistake(problem, hint).of(ErrorKind::Unsupported)
     }
 
     /// PostgreSQL's clients would take a NUL for the end of the text, so no value and no name may hold one.
     pub fn check_no_nul(self, text: &str) -> Checked<()> {
         if text.contains('\0') {
-            let mend = "remove it, or keep the value in a BYTEA column";
-            return Err(self.mistake("text may not hold a NUL byte", mend).of(ErrorKind::NulInText));
+            let hint = "remove it, or keep the value in a BYTEA column";
+            return Err(self.mistake("text may not hold a NUL byte", hint).of(ErrorKind::NulInText));
         }
         Ok(())
     }
@@ -142,7 +142,7 @@ pub(crate) struct Mistake {
     kind: ErrorKind,
     span: Span,
     problem: String,
-    mend: String,
+    hint: String,
 }
 
 pub(crate) type Checked<T> = Result<T, Mistake>;
@@ -174,7 +174,7 @@ impl Mistake {
             line: before.matches('\n').count() + 1,
             column: before.chars().rev().take_while(|&letter| letter != '\n').count() + 1,
             problem: self.problem,
-            mend: self.mend,
+            hint: self.hint,
             may_be_outdated: self.kind == ErrorKind::UnknownLabel,
         }
     }
@@ -202,7 +202,7 @@ pub(crate) fn excerpt(text: &str) -> String {
     }
 }
 
-/// The mend for a name that is not one of `known`.
+/// The hint for a name that is not one of `known`.
 pub(crate) fn one_of<'a>(known: impl IntoIterator<Item = &'a str>) -> String {
     let known: Vec<&str> = known.into_iter().collect();
     if known.is_empty() { "declare it first".to_owned() } else { format!("use one of: {}", known.join(", ")) }

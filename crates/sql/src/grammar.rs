@@ -330,7 +330,7 @@ fn expected(input: &Input, what: &str) -> Mistake {
         _ => format!("`{}` is not understood here", excerpt(found.text)),
     };
     let lacking = LACKING.iter().find(|(word, _)| found == word);
-    found.span.mistake(problem, lacking.map_or_else(|| format!("expected {what}"), |(_, mend)| (*mend).to_owned()))
+    found.span.mistake(problem, lacking.map_or_else(|| format!("expected {what}"), |(_, hint)| (*hint).to_owned()))
 }
 
 /// SQL that people reach for and Troth lacks, by the word at which the grammar stops.

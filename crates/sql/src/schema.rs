@@ -155,7 +155,7 @@ impl Schema {
 
     fn index_condition(&self, index: &CreateIndex, table: &Table) -> Checked<Option<Condition>> {
         let Some(written) = &index.condition else { return Ok(None) };
-        let unsupported = |problem: &str, mend| Err(written.span.mistake(problem, mend).of(ErrorKind::Unsupported));
+        let unsupported = |problem: &str, hint| Err(written.span.mistake(problem, hint).of(ErrorKind::Unsupported));
         if !self.rules.has_partial_indexes {
             return unsupported("under this network's rules, an index holds every row of its table", "drop the WHERE");
         } else if index.unique {

@@ -16,7 +16,7 @@ use troth_database::{
     Allowance, Budget, Database, Inadmissible, ProveError, Quota, State, StateBuilder, StateBuilderError, Transition,
 };
 use troth_model::{
-    Catalogue, Committee, Coverage, Datum, Ending, Founding, Freshness, Header, Height, Network, Nonce, Query, Receipt,
+    Catalogue, Committee, Coverage, Datum, Ending, Freshness, Genesis, Header, Height, Network, Nonce, Query, Receipt,
     Reply, Request, SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction,
     TransactionId, wire,
 };
@@ -133,7 +133,7 @@ impl TestChain {
         let mut servers: Vec<_> = (0..Self::SERVERS).map(|n| SecretKey::from_seed([200 + n; 32])).collect();
         servers.sort_by_key(SecretKey::public);
         let committee = Committee(servers.iter().map(SecretKey::public).collect());
-        let founding = Founding { time: Self::FOUNDED, committee, catalogue: catalogue.hash(), tries: state.tries() };
+        let founding = Genesis { time: Self::FOUNDED, committee, catalogue: catalogue.hash(), tries: state.tries() };
         let height = state.height();
         let time = Timestamp(Self::FOUNDED.0 + Self::BLOCK_INTERVAL.as_millis() as u64 * height.0);
         let header = Header { height, time, view: height.0, ..founding.header() };

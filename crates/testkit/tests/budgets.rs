@@ -288,7 +288,7 @@ fn a_scan_is_charged_for_the_bytes_of_each_segment_that_it_enters() {
 /// A comb is read from the disk and hashed as a whole, even if only its top is wanted.
 #[test]
 fn whatever_opens_a_comb_is_charged_for_all_its_links() {
-    // Above the segment at the bottom there are 4 links, which stay in the crown, or 204, which make one comb.
+    // Above the segment at the bottom there are 4 links, which stay in the interior, or 204, which make one comb.
     let [plain, comb] = [516, 716].map(|depth| {
         let mut test_chain = chains(1, depth);
         let absent = Value::Bytes([deep_key(1, 1), vec![1]].concat());

@@ -6,7 +6,8 @@ use std::{
 };
 use tokio::time::Instant;
 use troth_client::{
-    Call, Certifier, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient, TrustedState,
+    Call, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient, SignatureCache,
+    TrustedState,
 };
 use troth_model::{EpochProof, Header, Height, Moment, Query, Reply, Request, Timestamp, wire};
 use troth_testkit::{TestChain, TestClient};
@@ -204,7 +205,8 @@ fn a_saved_reply_carries_every_proof_from_the_founding() {
     let mut client = client_at(&chain);
     client.ask_of(query(), &chain).unwrap();
     let saved = client.ask_of(query(), &chain).unwrap().to_reply(chain.network.founding.catalogue);
-    let header = Certifier::new(&chain.network).unwrap().certify_reply(&Reply::decode_saved(&saved).unwrap()).unwrap();
+    let header =
+        SignatureCache::new(&chain.network).unwrap().certify_reply(&Reply::decode_saved(&saved).unwrap()).unwrap();
     assert_eq!(header.header(), chain.header());
 }
 
@@ -217,7 +219,7 @@ struct Siege {
     wall: Timestamp,
     began: Instant,
     targets: Arc<Mutex<Vec<String>>>,
-    certifier: Arc<Certifier>,
+    signature_cache: Arc<SignatureCache>,
     home: Home,
     delays_ms: [u64; 3],
 }
@@ -250,9 +252,9 @@ impl Platform for Siege {
 
     async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
         let (mut client, mut home) = (client.lock(), self.home.lock().unwrap());
-        home.iter().for_each(|stored| client.recall(TrustedState::decode(stored, &self.certifier).unwrap()));
+        home.iter().for_each(|stored| client.recall(TrustedState::decode(stored, &self.signature_cache).unwrap()));
         let done = act(&mut client);
-        *home = Some(client.memory().encode(&self.certifier));
+        *home = Some(client.memory().encode(&self.signature_cache));
         Ok(done)
     }
 
@@ -268,7 +270,7 @@ async fn besiege(retired: TestChain, sleep: Duration, home: &Home) -> ([u64; 3],
 async fn besiege_at_distance(honest_ms: u64, retired: TestChain, sleep: Duration, home: &Home) -> ([u64; 3], usize) {
     let (mut honest, wall) = (after_epochs(&[12]), TestChain::FOUNDED.after(sleep));
     honest.commit_at(wall.after(Duration::from_secs(1)), &[]);
-    let certifier = Arc::new(Certifier::new(&honest.network).unwrap());
+    let signature_cache = Arc::new(SignatureCache::new(&honest.network).unwrap());
     let targets = Arc::<Mutex<Vec<String>>>::default();
     let (began, home) = (Instant::now(), home.clone());
     let siege = Siege {
@@ -277,11 +279,11 @@ async fn besiege_at_distance(honest_ms: u64, retired: TestChain, sleep: Duration
         wall,
         began,
         targets: targets.clone(),
-        certifier: certifier.clone(),
+        signature_cache: signature_cache.clone(),
         home,
         delays_ms: [10, honest_ms, 100_000],
     };
-    let client = LightClientOn::on(siege, certifier, 3, Limits::default());
+    let client = LightClientOn::on(siege, signature_cache, 3, Limits::default());
     client.prefer(0);
     let ask = async || client.ask(&query()).await.unwrap().warrant.header.header().epoch;
     let (first, second) = tokio::join!(ask(), ask());
@@ -343,19 +345,19 @@ async fn a_client_on_a_slow_link_learns_the_addresses() {
     earlier_run.ask_of(query(), &honest).unwrap();
     let (home, mut calls) = (Home::new(Some(earlier_run.stored()).into()), Vec::new());
     for delay_ms in [2500, 0] {
-        let (certifier, targets) =
-            (Arc::new(Certifier::new(&honest.network).unwrap()), Arc::<Mutex<Vec<_>>>::default());
+        let (signature_cache, targets) =
+            (Arc::new(SignatureCache::new(&honest.network).unwrap()), Arc::<Mutex<Vec<_>>>::default());
         let siege = Siege {
             retired: honest.clone(),
             honest: honest.clone(),
             wall: honest.header().time,
             began: Instant::now(),
             targets: targets.clone(),
-            certifier: certifier.clone(),
+            signature_cache: signature_cache.clone(),
             home: home.clone(),
             delays_ms: [delay_ms; 3],
         };
-        let client = LightClientOn::on(siege, certifier, 1, Limits::default());
+        let client = LightClientOn::on(siege, signature_cache, 1, Limits::default());
         client.recall().await.unwrap();
         client.ask(&query()).await.unwrap();
         calls.push(targets.lock().unwrap().len());

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 use troth_client::{
-    Call, Certifier, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient,
+    Call, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient, SignatureCache,
 };
 use troth_model::{Datum, Domain, Request, Timestamp, digest};
 use troth_testkit::TestChain;
@@ -77,10 +77,11 @@ fn finish<T>(future: impl Future<Output = T>) -> T {
 fn three_liars_cannot_hold_a_change_back_for_two_seconds() {
     for (liars, lag_ms) in [([0, 1, 2], 2500), ([0, 1, 3], 2500), ([0, 1, 3], 1300), ([0, 1, 3], 750)] {
         let chains = [(); 2].map(|()| TestChain::new("CREATE TABLE t (id BIGINT PRIMARY KEY)"));
-        let certifier = Arc::new(Certifier::new(&chains[0].network).unwrap());
+        let signature_cache = Arc::new(SignatureCache::new(&chains[0].network).unwrap());
         let (lag, elapsed) = (Duration::from_millis(lag_ms), Duration::from_secs(5).into());
         let world = World { chains: chains.into(), liars, lag, elapsed, draws: 0.into() };
-        let (subscriber, began) = (LightClientOn::on(&world, certifier, SERVERS, Limits::default()), world.time());
+        let (subscriber, began) =
+            (LightClientOn::on(&world, signature_cache, SERVERS, Limits::default()), world.time());
         subscriber.prefer(0);
         let mut subscription = finish(subscriber.watch("SELECT id FROM t", &[], None)).unwrap();
         let mut height = subscription.height();

@@ -1,7 +1,7 @@
 //! A run of branches with tiny segments beside them, stored on disk as one unit.
 //!
-//! Every node of the crown takes about 500 bytes of memory, however few rows it holds. A writer chooses keys, and can
-//! give each row a branch and a segment of its own: 1, 2, 4, 8 and so on make a comb. So the crown keeps only the top of
+//! Every node of the interior takes about 500 bytes of memory, however few rows it holds. A writer chooses keys, and can
+//! give each row a branch and a segment of its own: 1, 2, 4, 8 and so on make a comb. So the interior keeps only the top of
 //! such a run, and the large subtree at its bottom.
 //!
 //! ```text
@@ -13,12 +13,12 @@
 //!       ╱ ╲               │
 //!   side   ●  link 0      │
 //!         ╱ ╲             │
-//!     side   hole         ┘  the hole stays in the crown
+//!     side   hole         ┘  the hole stays in the interior
 //! ```
 //!
 //! A *link* is a branch with a segment (its *side*) as one child, and a heavier subtree as the other. Going up from the
 //! bottom, [`LINKS_MIN`] links in a row become a comb if their sides weigh less than [`COMB_WEIGHT`] together. The comb
-//! then takes in the links above it for as long as that stays so. Whatever the keys, the crown is left with at most one
+//! then takes in the links above it for as long as that stays so. Whatever the keys, the interior is left with at most one
 //! segment or comb for every 51 units of weight.
 //!
 //! Combs change no hash. But they follow from the rows alone, so execution can charge for opening one.
@@ -35,7 +35,7 @@ pub use links::{Links, OpenComb};
 pub use pack::Unpacked;
 
 use crate::{
-    crown::{Label, Tree},
+    interior::{Label, Tree},
     rule::SEGMENT_WEIGHT,
     segment::{Image, Segment, SegmentBody},
 };

@@ -10,8 +10,8 @@ pub use combs::CombEffort;
 use crate::{
     Root, StoreError,
     comb::{COMB_WEIGHT, KeptCombs},
-    crown::{NodeId, Pins, Tree},
     file::Location,
+    interior::{NodeId, Pins, Tree},
     rule::{self, SEGMENT_WEIGHT},
     segment::Segment,
     storage::Access,

@@ -4,7 +4,7 @@
 use crate::{
     StoreError,
     comb::Unpacked,
-    crown::Tree,
+    interior::Tree,
     rule::SEGMENT_WEIGHT,
     segment::{self, Segment},
     storage::Access,

@@ -1,7 +1,7 @@
 //! Making the tries durable.
 //!
-//! The branches of a crown are never saved, since a start can hash them again. What is saved is a [`record`] for each
-//! segment, which says where its image is and holds its tail and its patch. A page of the crown that is on the disk has
+//! The branches of an interior are never saved, since a start can hash them again. What is saved is a [`record`] for each
+//! segment, which says where its image is and holds its tail and its patch. A page of the interior that is on the disk has
 //! one record in place of all those below it. A save
 //!
 //! 1. writes the new images, and appends to the [`log`] how the segments differ from the last save's;
@@ -26,8 +26,8 @@ pub use usage::Usage;
 
 use crate::{
     Root, Shape, Storage, StoreError,
-    crown::{Pins, fetching_ahead},
     file::Extent,
+    interior::{Pins, fetching_ahead},
     segment::{Segment, Spill},
 };
 use cleaner::Cleaner;

@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReadBudget {
-    /// A page is about 20 rows with their seals or 96 without, 16 branches of a crown, or the top of a segment. It counts
+    /// A page is about 20 rows with their seals or 96 without, 16 branches of an interior, or the top of a segment. It counts
     /// each time that it is entered, whether or not it is cached. Large rows make large pages, so this limits
     /// [their memory](Self::bytes) too.
     pub pages: usize,

@@ -2,7 +2,7 @@
 
 use crate::{
     Root, Shape, Storage, StoreError, bits,
-    crown::{PagePlace, Tree},
+    interior::{PagePlace, Tree},
     merge::merge,
     storage::Access,
     waiting::NetChange,
@@ -56,7 +56,7 @@ impl Root {
     }
 }
 
-/// A damaged page of the crown is an error, since the seals that a repair needs are lost with it.
+/// A damaged page of the interior is an error, since the seals that a repair needs are lost with it.
 fn scrub(access: Access, tree: &Tree) -> Result<Vec<DamagedSegment>, StoreError> {
     if let Tree::Page(page) = tree {
         return scrub(access, &top_of(access, page.place())?);
@@ -74,7 +74,7 @@ fn scrub(access: Access, tree: &Tree) -> Result<Vec<DamagedSegment>, StoreError>
 fn top_of(access: Access, page: PagePlace) -> Result<Tree, StoreError> {
     match page {
         PagePlace::Memory(top) => Ok(top),
-        PagePlace::Disk(stored) => access.take_crown_page(&stored),
+        PagePlace::Disk(stored) => access.take_interior_page(&stored),
     }
 }
 

@@ -9,9 +9,9 @@
 use crate::{
     Shape, Store, StoreError,
     comb::{Comb, Links},
-    crown::{OpenPage, Tree},
     expanded::{Expanded, NodeRef, Nodes, OpenedPages},
     file::{Extent, File, Location, Pointer},
+    interior::{OpenPage, Tree},
     journal::Recovered,
     lock, read_budget,
     segment::{Contents, Image, ImageBytes, Loaded, LoadedImage, Segment, Tail},
@@ -47,7 +47,7 @@ pub struct Storage {
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryBudget {
     pub cache_bytes: u64,
-    /// The memory that the server divides into shares. The crowns, tails and patches are kept within a third of it.
+    /// The memory that the server divides into shares. The interiors, tails and patches are kept within a third of it.
     pub server_bytes: u64,
     /// What they may take beyond that third, out of the server's reserve, until a heavy block needs it.
     pub lent_bytes: u64,
@@ -74,7 +74,7 @@ enum Part {
     Top,
     Base,
     Links,
-    CrownPage,
+    InteriorPage,
     Image,
 }
 
@@ -88,7 +88,7 @@ enum Cached {
     },
     Links(Arc<Links>),
     /// Its key is where the page is, since two pages with one hash may keep their rows in different places.
-    CrownPage(OpenPage),
+    InteriorPage(OpenPage),
     /// Its key is the image's address, which the weak pointer keeps from being reused.
     Image {
         bytes: ImageBytes,
@@ -116,7 +116,7 @@ impl MemoryBudget {
         Self { cache_bytes, server_bytes: u64::MAX, lent_bytes: 0 }
     }
 
-    /// What the crowns, filters, tails and patches may take.
+    /// What the interiors, filters, tails and patches may take.
     pub fn index_bytes(self) -> u64 {
         self.server_bytes / Self::SERVER_BYTES_PER_INDEX_BYTE + self.lent_bytes
     }
@@ -126,7 +126,7 @@ impl MemoryBudget {
         self.server_bytes / 10
     }
 
-    /// How many entries make a page of a crown. Only a budget far below any server's has smaller pages.
+    /// How many entries make a page of an interior. Only a budget far below any server's has smaller pages.
     pub(crate) fn page_entries(self) -> u8 {
         (self.server_bytes >> 20).clamp(3, 32) as u8
     }
@@ -278,36 +278,36 @@ impl Access<'_> {
         links
     }
 
-    pub fn open_crown_page(self, stored: &Segment) -> Result<OpenPage, StoreError> {
+    pub fn open_interior_page(self, stored: &Segment) -> Result<OpenPage, StoreError> {
         read_budget::enter_page()?;
-        let (key, location) = self.crown_page_key(stored)?;
-        if let Some(Cached::CrownPage(page)) = self.storage.cache.get(&key) {
+        let (key, location) = self.interior_page_key(stored)?;
+        if let Some(Cached::InteriorPage(page)) = self.storage.cache.get(&key) {
             return Ok(page);
         }
-        let page = self.read_crown_page(stored, location)?;
-        self.storage.cache.insert(key, Cached::CrownPage(page.clone()));
+        let page = self.read_interior_page(stored, location)?;
+        self.storage.cache.insert(key, Cached::InteriorPage(page.clone()));
         Ok(page)
     }
 
     /// A copy that no other version will get, since the journal marks the nodes that it saves.
-    pub fn take_crown_page(self, stored: &Segment) -> Result<Tree, StoreError> {
-        let (key, location) = self.crown_page_key(stored)?;
+    pub fn take_interior_page(self, stored: &Segment) -> Result<Tree, StoreError> {
+        let (key, location) = self.interior_page_key(stored)?;
         match self.storage.cache.remove(&key) {
-            Some((_, Cached::CrownPage(page))) => Ok(page.top),
-            _ => Ok(self.read_crown_page(stored, location)?.top),
+            Some((_, Cached::InteriorPage(page))) => Ok(page.top),
+            _ => Ok(self.read_interior_page(stored, location)?.top),
         }
     }
 
-    fn read_crown_page(self, stored: &Segment, location: Location) -> Result<OpenPage, StoreError> {
+    fn read_interior_page(self, stored: &Segment, location: Location) -> Result<OpenPage, StoreError> {
         let page = OpenPage::read(self, location)?;
         if page.top.label().seal == stored.label().seal { Ok(page) } else { Err(self.damaged()) }
     }
 
-    fn crown_page_key(self, stored: &Segment) -> Result<((TrieId, Part, Hash), Location), Malformed> {
+    fn interior_page_key(self, stored: &Segment) -> Result<((TrieId, Part, Hash), Location), Malformed> {
         let location = stored.image_location().ok_or(Malformed("page of a crown"))?;
         let mut key = Hash::default();
         key.0.iter_mut().zip(wire::encode(&location)).for_each(|(place, byte)| *place = byte);
-        Ok(((self.shape.id, Part::CrownPage, key), location))
+        Ok(((self.shape.id, Part::InteriorPage, key), location))
     }
 
     /// Caches the image of a segment that a block is about to change, so that its look-up and its change share one read.
@@ -395,7 +395,7 @@ impl<K> Weighter<K, Cached> for ByMemory {
         let bytes = match cached {
             Cached::Part { memory_bytes, .. } => *memory_bytes,
             Cached::Links(links) => links.memory_bytes(),
-            Cached::CrownPage(page) => page.memory_bytes,
+            Cached::InteriorPage(page) => page.memory_bytes,
             Cached::Image { bytes, .. } => bytes.0.capacity(),
         };
         (size_of::<(K, Cached)>() + bytes) as u64

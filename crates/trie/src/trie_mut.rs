@@ -10,7 +10,7 @@ use std::sync::Arc;
 /// A key, with the row to insert or `None` to delete its row.
 pub type Change = (Vec<u8>, Option<Arc<[u8]>>);
 
-/// About how much memory a change holds until it is saved: a new tail and its share of a new path through the crown.
+/// About how much memory a change holds until it is saved: a new tail and its share of a new path through the interior.
 const BYTES_PER_CHANGE: usize = 2048;
 const BYTES_PER_REHASHED_WEIGHT: usize = 96;
 /// A draft asks the disk itself for so many reads that nobody has taken, as in the middle of a large transaction.

@@ -6,7 +6,7 @@
 
 use crate::{
     Root, StoreError, Usage,
-    crown::{Pins, Tree},
+    interior::{Pins, Tree},
     segment::{Contents, Segment},
     storage::Access,
 };
@@ -52,7 +52,7 @@ impl Drop for Charge {
 impl Access<'_> {
     /// Takes the copy of a page for a new version, and counts its memory until that is saved.
     pub fn admit_page(self, stored: &Segment) -> Result<Tree, StoreError> {
-        let top = self.take_crown_page(stored)?;
+        let top = self.take_interior_page(stored)?;
         for segment in Root(Some(top.clone())).segments(&Pins::default()) {
             segment.set_charge(Some(self.storage.unsaved.charge(Usage::of(segment).memory_bytes() as usize)));
         }

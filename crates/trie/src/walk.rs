@@ -8,8 +8,8 @@ pub(crate) use uncached::PostOrder;
 use crate::{
     CombEffort, Root, Shape, Storage, StoreError,
     comb::{Comb, OpenComb},
-    crown::{Pins, Tree},
     expanded::{Expanded, Kind, NodeRef, Nodes, PaddedRow},
+    interior::{Pins, Tree},
     read_budget,
     segment::Segment,
     storage::Access,
@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use std::{cell::Cell, sync::Arc};
 use troth_model::{proof, seal};
 
-/// A read budget counts this many branches of the crown as one page.
+/// A read budget counts this many branches of the interior as one page.
 const BRANCHES_PER_PAGE: usize = 16;
 /// The same for the rows of a subtree that is visited whole, which are neither judged nor hashed.
 const COPIED_ROWS_PER_PAGE: usize = 96;
@@ -34,7 +34,7 @@ pub struct Walk<'a> {
     pages: Held<Nodes, 16>,
     combs: Held<OpenComb, 0>,
     sides: Held<Segment, 0>,
-    crown_pages: Pins,
+    interior_pages: Pins,
     opened_bytes: Cell<usize>,
     branches_opened: Cell<usize>,
     /// Whether every node of the trie weighs 1.
@@ -46,7 +46,7 @@ pub struct Node<'a>(Place<'a>);
 
 #[derive(Clone, Copy)]
 enum Place<'a> {
-    Crown(&'a Tree),
+    Interior(&'a Tree),
     Link { comb: &'a Comb, open: &'a OpenComb, link: u16 },
     Side { comb: &'a Comb, open: &'a OpenComb, link: u16 },
     InSegment { segment: &'a Segment, part: &'a Arc<Expanded>, node: NodeRef<'a> },
@@ -69,7 +69,7 @@ pub struct Stretch<'a> {
 impl Root {
     /// The top of the trie, or `None` if it has no rows.
     pub fn node(&self) -> Option<Node<'_>> {
-        self.0.as_ref().map(|tree| Node(Place::Crown(tree)))
+        self.0.as_ref().map(|tree| Node(Place::Interior(tree)))
     }
 }
 
@@ -78,7 +78,7 @@ impl<'a> Node<'a> {
     #[inline(always)]
     pub fn seal(self) -> &'a [u8] {
         match self.0 {
-            Place::Crown(tree) => tree.label().seal,
+            Place::Interior(tree) => tree.label().seal,
             Place::Link { open, link, .. } => open.links.seal(link),
             Place::Side { open, link, .. } => open.links.side_seal(link),
             Place::InSegment { node, .. } => node.seal(),
@@ -90,16 +90,16 @@ impl<'a> Node<'a> {
     fn is_branch(self) -> bool {
         match self.0 {
             Place::InSegment { node, .. } => node.kind() == Kind::Branch,
-            place => matches!(place, Place::Crown(Tree::Branch(_)) | Place::Link { .. }),
+            place => matches!(place, Place::Interior(Tree::Branch(_)) | Place::Link { .. }),
         }
     }
 
     /// The bit of the keys that tells the node's left side from its right, if it is a branch above the segments.
-    pub fn crown_bit(self) -> Option<usize> {
+    pub fn interior_bit(self) -> Option<usize> {
         match self.0 {
-            Place::Crown(Tree::Branch(branch)) => Some(branch.label().prefix_bits),
-            Place::Crown(Tree::Comb(comb)) => Some(comb.label().prefix_bits),
-            Place::Crown(Tree::Page(page)) => Some(page.label().prefix_bits),
+            Place::Interior(Tree::Branch(branch)) => Some(branch.label().prefix_bits),
+            Place::Interior(Tree::Comb(comb)) => Some(comb.label().prefix_bits),
+            Place::Interior(Tree::Page(page)) => Some(page.label().prefix_bits),
             Place::Link { open, link, .. } => Some(open.links.bit(link)),
             _ => None,
         }
@@ -110,7 +110,7 @@ impl<'a> Node<'a> {
     #[inline]
     pub fn segment_bytes(self) -> Option<u32> {
         match self.0 {
-            Place::Crown(Tree::Segment(segment)) => Some(segment.base.bytes),
+            Place::Interior(Tree::Segment(segment)) => Some(segment.base.bytes),
             Place::Side { comb, .. } => Some(comb.stored.base.bytes / u32::from(comb.spine().facts.links)),
             _ => None,
         }
@@ -120,18 +120,18 @@ impl<'a> Node<'a> {
     #[inline]
     pub fn comb_effort(self) -> Option<CombEffort> {
         match self.0 {
-            Place::Crown(Tree::Comb(comb)) => Some(CombEffort::of(comb)),
+            Place::Interior(Tree::Comb(comb)) => Some(CombEffort::of(comb)),
             _ => None,
         }
     }
 
-    /// Whether the node is the top of a segment, of a comb or of a crown's page that is on the disk. A walk keeps those in
+    /// Whether the node is the top of a segment, of a comb or of an interior's page that is on the disk. A walk keeps those in
     /// memory once it has opened them. Servers differ in this, so execution must not charge by it.
     #[inline]
     pub fn is_stored(self) -> bool {
         match self.0 {
-            Place::Crown(Tree::Page(page)) => !page.is_resident(),
-            place => matches!(place, Place::Crown(Tree::Segment(_) | Tree::Comb(_)) | Place::Side { .. }),
+            Place::Interior(Tree::Page(page)) => !page.is_resident(),
+            place => matches!(place, Place::Interior(Tree::Segment(_) | Tree::Comb(_)) | Place::Side { .. }),
         }
     }
 }
@@ -145,7 +145,7 @@ impl<'a> Walk<'a> {
             pages: Held::default(),
             combs: Held::default(),
             sides: Held::default(),
-            crown_pages: Pins::default(),
+            interior_pages: Pins::default(),
             opened_bytes: Cell::new(0),
             branches_opened: Cell::new(0),
             is_light: proof::is_always_light(shape.layout()),
@@ -185,14 +185,17 @@ impl<'a> Walk<'a> {
                 Place::InSegment { part, node, .. } if node.kind() == Kind::Row => {
                     return Ok(Opened::Row(part.row(node)));
                 }
-                Place::Crown(Tree::Branch(branch)) => {
+                Place::Interior(Tree::Branch(branch)) => {
                     if self.branches_opened.replace(self.branches_opened.get() + 1).is_multiple_of(BRANCHES_PER_PAGE) {
                         read_budget::enter_page()?;
                     }
                     let [left, right] = &**branch;
                     left.prefetch();
                     right.prefetch();
-                    return Ok(Opened::Branch { left: Node(Place::Crown(left)), right: Node(Place::Crown(right)) });
+                    return Ok(Opened::Branch {
+                        left: Node(Place::Interior(left)),
+                        right: Node(Place::Interior(right)),
+                    });
                 }
                 Place::Link { comb, open, link } => return Ok(open_link(comb, open, link)),
                 _ => node = self.enter(node)?,
@@ -203,20 +206,20 @@ impl<'a> Walk<'a> {
     /// A node that stands for something stored gives way to the top of that. Any other is returned as it is.
     fn enter<'n>(&'n self, node: Node<'n>) -> Result<Node<'n>, StoreError> {
         Ok(match node.0 {
-            Place::Crown(Tree::Segment(segment)) => self.keep(segment, self.access.open_segment(segment)?)?,
-            Place::Crown(Tree::Page(page)) => {
-                let (top, memory_bytes) = self.crown_pages.open(self.access, page)?;
+            Place::Interior(Tree::Segment(segment)) => self.keep(segment, self.access.open_segment(segment)?)?,
+            Place::Interior(Tree::Page(page)) => {
+                let (top, memory_bytes) = self.interior_pages.open(self.access, page)?;
                 self.count_opened(memory_bytes)?;
-                Node(Place::Crown(top))
+                Node(Place::Interior(top))
             }
-            Place::Crown(Tree::Comb(comb)) => self.open_comb(comb)?,
+            Place::Interior(Tree::Comb(comb)) => self.open_comb(comb)?,
             Place::Side { open, link, .. } => self.open_side(open, link)?,
             Place::InSegment { segment, part, node: at } => match at.kind() {
                 Kind::Page => self.open_page(segment, part, at)?,
                 Kind::Base => self.keep(segment, self.access.open_base(segment, at.seal())?)?,
                 Kind::Row | Kind::Branch => node,
             },
-            Place::Crown(Tree::Branch(_)) | Place::Link { .. } => node,
+            Place::Interior(Tree::Branch(_)) | Place::Link { .. } => node,
         })
     }
 
@@ -308,7 +311,7 @@ impl<'a> Walk<'a> {
 
 fn open_link<'n>(comb: &'n Comb, open: &'n OpenComb, link: u16) -> Opened<'n> {
     let side = Node(Place::Side { comb, open, link });
-    let below = Node(link.checked_sub(1).map_or(Place::Crown(&comb.hole), |link| Place::Link { comb, open, link }));
+    let below = Node(link.checked_sub(1).map_or(Place::Interior(&comb.hole), |link| Place::Link { comb, open, link }));
     let (left, right) = if open.links.is_side_on_right(link) { (below, side) } else { (side, below) };
     Opened::Branch { left, right }
 }

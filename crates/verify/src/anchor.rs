@@ -6,14 +6,14 @@
 use crate::{CertifiedHeader, Rejection, Validators};
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Committee, Domain, EpochProof, Founding, Hash, Header, Network, PublicKey, StampDomain, digest,
+    Catalogue, Committee, Domain, EpochProof, Genesis, Hash, Header, Network, PublicKey, StampDomain, digest,
 };
 
 /// A network's founding, which is all that is believed without proof, and the epochs that are proven to have ended.
 #[derive(Clone, Debug)]
 pub struct TrustAnchor {
     id: Hash,
-    founding: Arc<Founding>,
+    founding: Arc<Genesis>,
     catalogue: Arc<Catalogue>,
     /// The proof at place e ends epoch e.
     proofs: Arc<[EpochProof]>,
@@ -135,7 +135,7 @@ impl TrustAnchor {
         self.id
     }
 
-    pub fn founding(&self) -> &Founding {
+    pub fn founding(&self) -> &Genesis {
         &self.founding
     }
 

@@ -5,8 +5,7 @@
 use crate::Rejection;
 use std::sync::Arc;
 use troth_model::{
-    Committee, EpochProof, Founding, Hash, Header, HeaderDomain, HeaderId, Malformed, PublicKey, Signature,
-    wire::Reader,
+    Committee, EpochProof, Genesis, Hash, Header, HeaderDomain, HeaderId, Malformed, PublicKey, Signature, wire::Reader,
 };
 
 /// The committee of one epoch, as the signers of its headers. Servers check each other's signatures with this too, so
@@ -33,12 +32,12 @@ struct Evidence {
 }
 
 impl Validators {
-    pub fn first(founding: &Founding) -> Self {
+    pub fn first(founding: &Genesis) -> Self {
         Self::of(founding, 0, founding.committee.clone())
     }
 
     /// The caller vouches that this is the committee of `epoch`.
-    pub fn of(founding: &Founding, epoch: u64, committee: Committee) -> Self {
+    pub fn of(founding: &Genesis, epoch: u64, committee: Committee) -> Self {
         Self { epoch, committee, domain: HeaderDomain::new(founding) }
     }
 

@@ -17,7 +17,7 @@ use js_sys::Promise;
 use platform::{Host, Script};
 use promise::Settled;
 use std::{pin::pin, rc::Rc, sync::Arc, time::Duration};
-use troth_client::{Certifier, LightClientOn, Limits};
+use troth_client::{LightClientOn, Limits, SignatureCache};
 use troth_model::Hash;
 use values::{Thrown, invalid};
 use wasm_bindgen::prelude::*;
@@ -26,7 +26,7 @@ use wasm_bindgen::prelude::*;
 #[derive(Clone)]
 pub struct Core {
     light_client: Rc<LightClientOn<Script>>,
-    certifier: Arc<Certifier>,
+    signature_cache: Arc<SignatureCache>,
     first_catalogue: Hash,
 }
 
@@ -47,10 +47,10 @@ impl Core {
         learns_addresses: bool,
     ) -> Result<Core, Thrown> {
         let network = network::read(network).ok_or_else(|| invalid("this is not a network's file"))?;
-        let certifier = Arc::new(Certifier::new(&network).map_err(invalid)?);
+        let signature_cache = Arc::new(SignatureCache::new(&network).map_err(invalid)?);
         let (usual, millis) = (Limits::default(), |ms: u32| Duration::from_millis(ms.into()));
         let (timeout, max_age) = (timeout_ms.map_or(usual.timeout, millis), max_age_ms.map_or(usual.max_age, millis));
-        let platform = Script { host, certifier: certifier.clone() };
+        let platform = Script { host, signature_cache: signature_cache.clone() };
         let max_proof_bytes = max_proof_bytes.map_or(usual.max_proof_bytes, |bytes| bytes as u64);
         let limits = Limits {
             timeout,
@@ -61,8 +61,8 @@ impl Core {
             learns_addresses,
             ..usual
         };
-        let light_client = LightClientOn::on(platform, certifier.clone(), servers, limits);
-        Ok(Self { light_client: light_client.into(), certifier, first_catalogue: network.founding.catalogue })
+        let light_client = LightClientOn::on(platform, signature_cache.clone(), servers, limits);
+        Ok(Self { light_client: light_client.into(), signature_cache, first_catalogue: network.founding.catalogue })
     }
 
     #[wasm_bindgen(getter)]

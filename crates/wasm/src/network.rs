@@ -3,14 +3,14 @@
 use crate::values::field;
 use hex::FromHex;
 use js_sys::Array;
-use troth_model::{Catalogue, Committee, EpochProof, Founding, Hash, Network, PublicKey, Timestamp};
+use troth_model::{Catalogue, Committee, EpochProof, Genesis, Hash, Network, PublicKey, Timestamp};
 use wasm_bindgen::prelude::*;
 
 /// Nothing read here is believed unless it hashes to the id. The addresses stay with the host.
 pub fn read(file: &JsValue) -> Option<Network> {
     let founding = field(file, "founding");
     let committee = field(&founding, "committee").dyn_into::<Array>().ok().filter(|keys| keys.length() <= 1 << 16)?;
-    let founding = Founding {
+    let founding = Genesis {
         time: Timestamp(field(&founding, "time_ms").as_f64()? as u64),
         committee: Committee(committee.iter().map(|key| bytes(&key).map(PublicKey)).collect::<Option<_>>()?),
         catalogue: Hash(bytes(&field(&founding, "catalogue"))?),

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 use troth_client::{
-    Body, Call, Certifier, Client, Delivery, Error, Fault, Now, Platform, SharedClient, StateError, TrustedState,
+    Body, Call, Client, Delivery, Error, Fault, Now, Platform, SharedClient, SignatureCache, StateError, TrustedState,
 };
 use troth_model::Timestamp;
 use wasm_bindgen::prelude::*;
@@ -47,7 +47,7 @@ extern "C" {
 
 pub struct Script {
     pub host: Host,
-    pub certifier: Arc<Certifier>,
+    pub signature_cache: Arc<SignatureCache>,
 }
 
 /// A timer, a call or an update, which ends when this is dropped.
@@ -92,7 +92,7 @@ impl Platform for Script {
             let mut client = client.lock();
             client.recall(stored.clone());
             done = Some(Ok(act(&mut client)));
-            (*client.memory() != stored).then(|| client.memory().encode(&self.certifier))
+            (*client.memory() != stored).then(|| client.memory().encode(&self.signature_cache))
         };
         let change = ScopedClosure::borrow_mut_aborting(&mut change);
         let stored = Running(self.host.update(&change)).next().await;
@@ -109,10 +109,10 @@ impl Platform for Script {
 
 impl Script {
     fn load(&self, stored: Option<Uint8Array>) -> Result<TrustedState, Error> {
-        let Some(stored) = stored else { return Ok(TrustedState::blank(&self.certifier)) };
+        let Some(stored) = stored else { return Ok(TrustedState::blank(&self.signature_cache)) };
         let bytes = stored.subarray(0, TrustedState::BYTES_MAX as u32 + 1).to_vec();
         // Starting afresh without a word would lower the floor.
-        TrustedState::decode(&bytes, &self.certifier).map_err(|error| {
+        TrustedState::decode(&bytes, &self.signature_cache).map_err(|error| {
             Error::Home(match error {
                 StateError::Newer(_) => "what this phone has seen is of a newer version; update this program".into(),
                 StateError::Damaged(rejection) => {

@@ -25,7 +25,7 @@ impl Core {
     }
 
     fn judge(&self, kind: &str, mut asked: wire::Reader, given: &[u8], out: &Array) -> Result<(), Rejection> {
-        let trust = self.certifier.trust();
+        let trust = self.signature_cache.trust();
         match kind {
             "fork" => put(out, Fork::decode(given, &trust)?.to_string()),
             "transaction" => {
@@ -61,9 +61,9 @@ impl Core {
 
     /// A phone does not read a second certificate for a header that it knows, and this must.
     fn certified(&self, Reply { header, certificate, .. }: &Reply) -> Result<CertifiedHeader, Rejection> {
-        match self.certifier.certify(header.clone(), certificate)? {
+        match self.signature_cache.certify(header.clone(), certificate)? {
             known if known.certificate() == *certificate => Ok(known),
-            _ => self.certifier.trust().certify(header.clone(), certificate),
+            _ => self.signature_cache.trust().certify(header.clone(), certificate),
         }
     }
 }

@@ -2,18 +2,15 @@
 
 mod generated;
 
-pub use crate::reader::Options;
+pub use troth_import::reader::Options;
 
-use crate::{
-    Interrupt, files,
-    reader::{self, Mapping, Rows},
-    show,
-};
+use crate::{Interrupt, files, show};
 use anyhow::{Context, Result, anyhow, ensure};
 use generated::Generated;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use std::{collections::BTreeMap, fs::File, path::PathBuf, str::FromStr, time::Duration};
 use troth_database::StateBuilder;
+use troth_import::reader::{self, Mapping, Rows};
 use troth_model::{Catalogue, Table, TableId};
 
 /// `TABLE=FILE`.

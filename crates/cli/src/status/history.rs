@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 use tempfile::TempDir;
-use troth_client::{Certifier, Error, Fault, LightClient, Limits, ServerStatus, Servers, TrustedState};
+use troth_client::{Error, Fault, LightClient, Limits, ServerStatus, Servers, SignatureCache, TrustedState};
 use troth_model::{Height, Network};
 
 const QUERY_TIME_MAX: Duration = Duration::from_secs(3);
@@ -24,7 +24,7 @@ impl Seen {
         let (name, copy) = (format!("{}.seen", network.id), tempfile::tempdir()?);
         let unusable = || format!("{} holds no sound header of this network", home.display());
         let bytes = fs::read(home.join(&name)).with_context(unusable)?;
-        let state = TrustedState::decode(&bytes, &Certifier::new(network)?).ok().with_context(unusable)?;
+        let state = TrustedState::decode(&bytes, &SignatureCache::new(network)?).ok().with_context(unusable)?;
         fs::write(copy.path().join(name), bytes)?;
         Ok(Self { home: home.into(), height: state.floor(), copy })
     }

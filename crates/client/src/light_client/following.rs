@@ -47,7 +47,7 @@ impl<D: Platform> LightClientOn<D> {
 
     /// It returns at once unless the validators' addresses may have changed.
     async fn read_addresses(&self, deadline: Duration) -> Option<()> {
-        let (now, epoch) = (self.now(), self.client().certifier.trust().epoch());
+        let (now, epoch) = (self.now(), self.client().signature_cache.trust().epoch());
         let query = self.client().address_query(now.steady)?;
         let timeout = deadline.saturating_sub(now.steady);
         let mut task = RequestTask::within(timeout, query, &self.client(), now);
@@ -58,15 +58,15 @@ impl<D: Platform> LightClientOn<D> {
 
     /// With f + 1 retired keys, a liar can show an old header with a time reading to match. Only the wall clock would tell.
     async fn is_confirmed(&self, Warrant { header, age, .. }: &Warrant, deadline: Duration) -> Result<bool, Error> {
-        if !self.client().needs_survey(header.header().time.after(*age), self.now()) {
+        if !self.client().needs_cross_check(header.header().time.after(*age), self.now()) {
             return Ok(true);
         }
-        self.survey_at_length(deadline).await;
+        self.cross_check_at_length(deadline).await;
         self.at_home(deadline, |_| ()).await?;
         let client = self.client();
         match client.memory.fork() {
             Some(fork) => Err(Error::Fork(fork.clone())),
-            None => Ok(client.certifier.trust().is_current(header.header())),
+            None => Ok(client.signature_cache.trust().is_current(header.header())),
         }
     }
 }

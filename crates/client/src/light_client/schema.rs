@@ -39,7 +39,7 @@ impl<D: Platform> LightClientOn<D> {
 
     /// The hash of the catalogue that the network was founded with.
     pub fn first_catalogue(&self) -> Hash {
-        self.client().certifier.catalogue().hash()
+        self.client().signature_cache.catalogue().hash()
     }
 
     /// Asks for a small answer about the present, which brings the newest catalogue. Returns the height of that answer.

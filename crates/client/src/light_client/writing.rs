@@ -89,7 +89,7 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     pub fn network(&self) -> Hash {
-        self.client().certifier.trust().id()
+        self.client().signature_cache.trust().id()
     }
 
     fn salt(&self) -> [u8; 16] {
@@ -116,7 +116,7 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     async fn send_in_time(&self, transaction: &SignedTransaction) -> Outcome {
-        let quorum = self.client().certifier.trust().committee().quorum();
+        let quorum = self.client().signature_cache.trust().committee().quorum();
         let refusals = match self.run(self.task(transaction.clone()).until_refused_by(quorum)).await {
             Err(refusals @ Error::Refused(_)) => refusals,
             ended => return ended.into(),

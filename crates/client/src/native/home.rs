@@ -1,7 +1,7 @@
 //! A client's [`TrustedState`] and its [`Outbox`], kept in a folder that several processes may share.
 
 use super::outbox::Outbox;
-use crate::{Certifier, Client, Error, SharedClient, StateError, TrustedState};
+use crate::{Client, Error, SharedClient, SignatureCache, StateError, TrustedState};
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
@@ -18,15 +18,15 @@ pub(super) struct Home {
     dir: PathBuf,
     /// Named after the network, so that one home serves many.
     file: PathBuf,
-    certifier: Arc<Certifier>,
+    signature_cache: Arc<SignatureCache>,
     pub outbox: Outbox,
 }
 
 impl Home {
-    pub fn open(dir: &Path, certifier: Arc<Certifier>) -> Result<Self, Error> {
-        let network = certifier.trust().id();
+    pub fn open(dir: &Path, signature_cache: Arc<SignatureCache>) -> Result<Self, Error> {
+        let network = signature_cache.trust().id();
         let outbox = Outbox::open(dir, network).map_err(|error| unusable(dir, error))?;
-        Ok(Self { dir: dir.into(), file: dir.join(format!("{network}.seen")), certifier, outbox })
+        Ok(Self { dir: dir.into(), file: dir.join(format!("{network}.seen")), signature_cache, outbox })
     }
 
     /// Runs `act` on a client that knows all that the home does, and stores what it learnt before returning.
@@ -72,10 +72,10 @@ impl Home {
         match File::open(&self.file)
             .and_then(|file| file.take(TrustedState::BYTES_MAX as u64 + 1).read_to_end(&mut bytes))
         {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(TrustedState::blank(&self.certifier)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(TrustedState::blank(&self.signature_cache)),
             Err(error) => Err(self.unusable(error)),
             // Starting afresh without a word would lower the floor.
-            Ok(_) => TrustedState::decode(&bytes, &self.certifier).map_err(|error| {
+            Ok(_) => TrustedState::decode(&bytes, &self.signature_cache).map_err(|error| {
                 let file = self.file.display();
                 Error::Home(match error {
                     StateError::Newer(version) => format!(
@@ -95,7 +95,7 @@ impl Home {
             let line = serde_json::json!({ "fork": hex::encode(fork.encode()) });
             self.replace(&self.file.with_extension("fork"), format!("{line}\n").as_bytes())?;
         }
-        self.replace(&self.file, &memory.encode(&self.certifier))
+        self.replace(&self.file, &memory.encode(&self.signature_cache))
     }
 
     /// A crash at any point leaves the old file or the new one, whole.
@@ -134,7 +134,7 @@ mod tests {
     #[tokio::test]
     async fn no_other_process_can_take_the_lock_while_a_reply_is_judged() {
         let (stage, dir) = (crate::tests::stage::Stage::new(), tempfile::tempdir().unwrap());
-        let [home, other] = [(); 2].map(|()| Home::open(dir.path(), stage.certifier().into()).unwrap());
+        let [home, other] = [(); 2].map(|()| Home::open(dir.path(), stage.signature_cache().into()).unwrap());
         let is_locked = || other.try_lock().unwrap().is_none();
         assert!(home.with(&SharedClient(stage.client(1, 0).into()), |_| is_locked()).await.unwrap());
         assert!(!is_locked());

@@ -21,7 +21,7 @@ pub(super) struct LatencyCache {
 impl LatencyCache {
     pub fn new(home: &Path, servers: &Servers) -> Self {
         let heading = servers.urls().collect::<Vec<_>>().join(" ") + "\n";
-        Self { file: home.join(format!("{}.servers", servers.certifier.trust().id())), heading: heading.into() }
+        Self { file: home.join(format!("{}.servers", servers.signature_cache.trust().id())), heading: heading.into() }
     }
 
     /// Empty if there is none, or if it is about other servers.

@@ -24,13 +24,13 @@ impl LightClient {
     /// A phone that has seen nothing, and keeps what it sees only in memory.
     pub fn new(servers: &Servers, limits: Limits) -> Self {
         let platform = Native { servers: servers.clone(), home: None, latency_cache: None, started: Instant::now() };
-        Self::on(platform, servers.certifier.clone(), servers.urls().len(), limits)
+        Self::on(platform, servers.signature_cache.clone(), servers.urls().len(), limits)
     }
 
     /// Keeps what it sees in `dir`, and knows what was seen there before.
     /// Each new header then blocks the thread for one small synchronous write.
     pub fn with_home(mut self, dir: &Path) -> Result<Self, Error> {
-        let home = Home::open(dir, self.platform.servers.certifier.clone())?;
+        let home = Home::open(dir, self.platform.servers.signature_cache.clone())?;
         home.recall(&mut self.client())?;
         let latency_cache = LatencyCache::new(dir, &self.platform.servers);
         self.recall_experience(&latency_cache.read());

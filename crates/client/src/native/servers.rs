@@ -6,7 +6,7 @@ use super::{
     http::{HttpClient, unreachable},
     sockets::{CALL_CONTEXT, CallContext, WatchedConnector},
 };
-use crate::{Call, Certifier, Delivery, Fault};
+use crate::{Call, Delivery, Fault, SignatureCache};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Either, Full};
 use hyper::{
@@ -38,7 +38,7 @@ const STATUS_BYTES_MAX: usize = 64 << 10;
 /// Cloning it is cheap.
 #[derive(Clone, Debug)]
 pub struct Servers {
-    pub(super) certifier: Arc<Certifier>,
+    pub(super) signature_cache: Arc<SignatureCache>,
     servers: Arc<[Server]>,
     watcher: Watcher,
     credentials: Option<Credentials>,
@@ -305,7 +305,7 @@ impl Servers {
             .map(|address| Server::new(&address.url, http.apart(&tcp, usize::MAX)))
             .collect::<Result<_, _>>()?;
         Ok(Self {
-            certifier: Certifier::new(network)?.into(),
+            signature_cache: SignatureCache::new(network)?.into(),
             servers,
             watcher: Watcher::default(),
             credentials: None,
@@ -360,7 +360,7 @@ impl Servers {
 
     /// The network's first catalogue.
     pub fn catalogue(&self) -> &Arc<Catalogue> {
-        self.certifier.catalogue()
+        self.signature_cache.catalogue()
     }
 
     pub fn urls(&self) -> impl ExactSizeIterator<Item = &str> {
@@ -377,8 +377,8 @@ impl Servers {
         })
     }
 
-    pub fn certifier(&self) -> &Certifier {
-        &self.certifier
+    pub fn signature_cache(&self) -> &SignatureCache {
+        &self.signature_cache
     }
 
     /// Makes one call. Nothing in what comes back is checked.

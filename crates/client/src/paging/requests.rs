@@ -55,7 +55,7 @@ impl PagedQuery {
             return Ok(None);
         }
         let timeout = self.time.begin_page(timeout, client.selector.servers(), self.shares.has_met_slow_link())?;
-        let faults = client.certifier.trust().committee().faults();
+        let faults = client.signature_cache.trust().committee().faults();
         let usual_turns = self.shares.turns(client.selector.servers(), faults)?;
         let place = |server| self.shares.is_untried(server).then_some((0, 0));
         let untried = self.shares.is_overdue().then(|| client.selector.pick(now.steady, &place)).flatten();

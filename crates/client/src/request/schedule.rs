@@ -10,7 +10,7 @@
 //! and only after that do the remaining servers get short ones. At the end the first few are called again, since the
 //! client's own link may have been down. See `docs/overload.md`.
 
-use super::rota;
+use super::slotted_retries;
 use crate::reaction::{Cause, Reaction, Situation};
 use crate::{Call, Expected, Fault, Limits, selector::ServerSelector};
 use std::time::Duration;
@@ -30,7 +30,7 @@ const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
 /// A request joins the rota once so many of its attempts to connect have been ignored. After only one, a few
 /// losses would flood a server that the chain may need.
-const IGNORED_BEFORE_ROTA: u32 = 2;
+const IGNORED_BEFORE_SLOTS: u32 = 2;
 /// It leaves the rota once it has only a turn left, and this much for each server that it has yet to ask.
 const LAST_TURN: Duration = Duration::from_millis(600);
 
@@ -160,9 +160,9 @@ impl CallSchedule {
         is_due
     }
 
-    /// Whether its calls go by the [`rota`]. They never do for so long that a server could miss its turn.
-    pub fn is_on_rota(&self, unasked: usize, now: Duration) -> bool {
-        self.ignored >= IGNORED_BEFORE_ROTA
+    /// Whether its calls go by the [`slotted_retries`]. They never do for so long that a server could miss its turn.
+    pub fn uses_retry_slots(&self, unasked: usize, now: Duration) -> bool {
+        self.ignored >= IGNORED_BEFORE_SLOTS
             && (unasked == 0 || now + TURN + LAST_TURN * unasked as u32 <= self.turns_end)
     }
 
@@ -241,9 +241,9 @@ impl CallSchedule {
         let last_turns = if self.upload.is_zero() { 2 } else { 4 };
         let to_come = unasked as u32 + self.second_calls;
         let share = self.turns_end.saturating_sub(now) / (to_come + last_turns);
-        if self.is_on_rota(unasked, now) {
+        if self.uses_retry_slots(unasked, now) {
             // A whole slot could miss the next one.
-            rota::SLOT / 2
+            slotted_retries::SLOT / 2
         } else if unasked > 0 {
             let half = (self.turns_end - self.began) / 2;
             // The first servers may be silent, so the next ones too have a slow link to themselves, while time allows.

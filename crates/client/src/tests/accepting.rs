@@ -110,8 +110,9 @@ fn a_fork_stops_the_client_for_good() {
         assert_ne!(fork.earlier().hash(), fork.later().hash());
 
         let mut restarted = stage.client(SERVERS, 0);
-        restarted
-            .recall(TrustedState::decode(&client.memory().encode(&stage.certifier()), &stage.certifier()).unwrap());
+        restarted.recall(
+            TrustedState::decode(&client.memory().encode(&stage.signature_cache()), &stage.signature_cache()).unwrap(),
+        );
         for client in [&mut client, &mut restarted] {
             let after = run(client, query(), |_, _| stage.honest(6));
             assert!(matches!(after.result, Err(Error::Fork(_))) && after.asked.is_empty());
@@ -126,7 +127,8 @@ fn memory_is_restored_whole_and_never_lowers_the_floor() {
     run(&mut client, query(), |_, _| soon(stage.reply(Script { catalogue: wider_catalogue(), ..Script::at(5) })))
         .result
         .unwrap();
-    let stored = TrustedState::decode(&client.memory().encode(&stage.certifier()), &stage.certifier()).unwrap();
+    let stored =
+        TrustedState::decode(&client.memory().encode(&stage.signature_cache()), &stage.signature_cache()).unwrap();
     assert_eq!((stored.floor(), stored.catalogue().hash()), (Height(5), wider_catalogue().hash()));
 
     let mut ahead = stage.client(1, 0);
@@ -138,20 +140,20 @@ fn memory_is_restored_whole_and_never_lowers_the_floor() {
 #[test]
 fn no_damage_to_a_stored_catalogue_goes_unnoticed() {
     let stage = Stage::new();
-    let (mut client, certifier) = (stage.client(1, 0), stage.certifier());
+    let (mut client, signature_cache) = (stage.client(1, 0), stage.signature_cache());
     run(&mut client, query(), |_, _| soon(stage.reply(Script { catalogue: wider_catalogue(), ..Script::at(5) })))
         .result
         .unwrap();
-    let bytes = client.memory().encode(&certifier);
+    let bytes = client.memory().encode(&signature_cache);
     for place in 0..bytes.len() {
         let mut damaged = bytes.clone();
         damaged[place] ^= 1;
-        assert!(TrustedState::decode(&damaged, &certifier).is_err(), "byte {place}");
+        assert!(TrustedState::decode(&damaged, &signature_cache).is_err(), "byte {place}");
     }
 
     // Version 2 had no hash at its end.
-    let old = TrustedState::decode(&[&[2], &bytes[1..bytes.len() - 32]].concat(), &certifier).unwrap();
-    assert_eq!((old.floor(), old.catalogue().hash()), (Height(5), certifier.catalogue().hash()));
+    let old = TrustedState::decode(&[&[2], &bytes[1..bytes.len() - 32]].concat(), &signature_cache).unwrap();
+    assert_eq!((old.floor(), old.catalogue().hash()), (Height(5), signature_cache.catalogue().hash()));
     client.recall(old);
     assert_eq!(client.memory().catalogue().hash(), wider_catalogue().hash());
 }
@@ -161,16 +163,16 @@ fn memory_that_is_damaged_or_of_another_network_is_refused() {
     let stage = Stage::new();
     let mut client = stage.client(1, 0);
     run(&mut client, query(), |_, _| stage.honest(5)).result.unwrap();
-    let bytes = client.memory().encode(&stage.certifier());
+    let bytes = client.memory().encode(&stage.signature_cache());
     for place in 0..bytes.len() {
         let mut damaged = bytes.clone();
         damaged[place] ^= 1;
-        assert!(TrustedState::decode(&damaged, &stage.certifier()).is_err(), "byte {place}");
+        assert!(TrustedState::decode(&damaged, &stage.signature_cache()).is_err(), "byte {place}");
     }
 
     let mut founding = stage.network.founding.clone();
     founding.time.0 += 1;
-    let other = crate::Certifier::new(&Network { id: founding.id(), founding, ..stage.network.clone() }).unwrap();
+    let other = crate::SignatureCache::new(&Network { id: founding.id(), founding, ..stage.network.clone() }).unwrap();
     assert_eq!(
         TrustedState::decode(&bytes, &other).unwrap_err(),
         crate::StateError::Damaged(Rejection::OtherNetwork(stage.network.id))

@@ -41,7 +41,7 @@ fn replies_that_take_a_second_do_not_make_new_clients_call_more_servers() {
 fn hedges_are_earned_by_answers_and_not_by_time() {
     let stage = Stage::new();
     let limits = Limits { max_age: Duration::from_secs(600), ..Limits::default() };
-    let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
+    let mut client = Client::new(stage.signature_cache().into(), SERVERS, limits, secret(0));
     let late = |_: &Call, _| (Duration::from_millis(1400), stage.honest(1).1);
     let calls = (0..12).map(|n| run_from(n * Duration::from_secs(30), &mut client, query(), late).asked.len());
     assert_eq!(Vec::from_iter(calls), [1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 1], "G76: hedges were not earned");
@@ -52,7 +52,7 @@ fn a_query_may_have_the_longest_timeout() {
     let stage = Stage::new();
     let limits =
         Limits { timeout: Duration::MAX, patience: Duration::MAX, write_patience: Duration::MAX, ..Limits::default() };
-    let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
+    let mut client = Client::new(stage.signature_cache().into(), SERVERS, limits, secret(0));
     run(&mut client, query(), |_, _| stage.honest(1)).result.unwrap();
 }
 

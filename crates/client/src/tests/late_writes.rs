@@ -8,7 +8,7 @@ use troth_model::SecretKey;
 /// When each of the twelve servers first hears of a write that none of them answers, and when the write expires.
 fn first_calls(timeout_s: u64) -> (Vec<Duration>, Duration) {
     let limits = Limits { timeout: Duration::from_secs(timeout_s), ..Limits::default() };
-    let mut client = Client::new(Stage::new().certifier().into(), SERVERS, limits, secret(0));
+    let mut client = Client::new(Stage::new().signature_cache().into(), SERVERS, limits, secret(0));
     let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
     let (mut asked, mut times) = ([false; SERVERS], Vec::new());
     run(&mut client, signed, |call, now| {

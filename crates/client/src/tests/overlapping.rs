@@ -69,8 +69,8 @@ fn slow_requests_are_not_starved_and_no_answer_is_older_than_one_before_it() {
 #[test]
 fn a_slow_request_is_not_starved_by_other_processes_with_the_same_home() {
     let (stage, slow) = (Stage::new(), Duration::from_millis(600));
-    let (certifier, mut running, mut ended) = (stage.certifier(), Vec::new(), Vec::new());
-    let mut home = crate::TrustedState::blank(&certifier).encode(&certifier);
+    let (signature_cache, mut running, mut ended) = (stage.signature_cache(), Vec::new(), Vec::new());
+    let mut home = crate::TrustedState::blank(&signature_cache).encode(&signature_cache);
     for clock in (0..2_000).map(|tick| TICK * tick) {
         if clock.as_secs() < 5 && clock.as_millis() % 100 == 0 {
             let client = stage.client(1, 0);
@@ -80,9 +80,9 @@ fn a_slow_request_is_not_starved_by_other_processes_with_the_same_home() {
         }
         running.retain_mut(|(client, Running { task, began, delay, reply })| {
             let event = reply.take_if(|(at, _)| *at <= clock).map_or(Event::Wake, |(_, event)| event);
-            client.recall(crate::TrustedState::decode(&home, &certifier).unwrap());
+            client.recall(crate::TrustedState::decode(&home, &signature_cache).unwrap());
             let step = task.step(client, now(clock), event);
-            home = client.memory().encode(&certifier);
+            home = client.memory().encode(&signature_cache);
             match step {
                 Step::Done(result) => ended.push((*began, clock, result.unwrap().warrant.as_of)),
                 Step::Wait { call: None, .. } => return true,
@@ -122,10 +122,10 @@ impl Process {
     fn step(&mut self, stage: &Stage, home: &mut Vec<u8>, clock: Duration) -> Option<Ended> {
         let Self { client, running: Running { task, began, delay, reply }, skew_ms } = self;
         let event = reply.take_if(|(at, _)| *at <= clock).map_or(Event::Wake, |(_, event)| event);
-        let certifier = client.certifier.clone();
-        client.recall(crate::TrustedState::decode(home, &certifier).unwrap());
+        let signature_cache = client.signature_cache.clone();
+        client.recall(crate::TrustedState::decode(home, &signature_cache).unwrap());
         let step = task.step(client, Self::now(*skew_ms, clock), event);
-        *home = client.memory().encode(&certifier);
+        *home = client.memory().encode(&signature_cache);
         match step {
             Step::Done(result) => return Some((*began, clock, result.unwrap().warrant.as_of)),
             Step::Wait { call: None, .. } => {}
@@ -144,8 +144,8 @@ impl Process {
 fn nor_is_it_starved_if_their_wall_clocks_differ() {
     let (stage, slow) = (Stage::new(), Duration::from_millis(600));
     for skew_ms in [-86_400_000, -2_000, -400, 400, 2_000, 86_400_000] {
-        let (certifier, mut running, mut ended) = (stage.certifier(), Vec::new(), Vec::new());
-        let mut home = crate::TrustedState::blank(&certifier).encode(&certifier);
+        let (signature_cache, mut running, mut ended) = (stage.signature_cache(), Vec::new(), Vec::new());
+        let mut home = crate::TrustedState::blank(&signature_cache).encode(&signature_cache);
         for clock in (0..1_000).map(|tick| TICK * tick) {
             match clock.as_millis() {
                 100 => running.push(Process::new(&stage, clock, slow, 0)),
@@ -165,10 +165,10 @@ fn nor_is_it_starved_if_their_wall_clocks_differ() {
 fn a_turn_that_was_left_behind_holds_back_at_most_one_request() {
     let (stage, hours) = (Stage::new(), 10_000_000);
     for (repeats, took_s, first_waits_s) in [(0, 1, 0), (1, 1, 2), (1, 14, 10)] {
-        let certifier = stage.certifier();
-        let mut memory = crate::TrustedState::blank(&certifier);
+        let signature_cache = stage.signature_cache();
+        let mut memory = crate::TrustedState::blank(&signature_cache);
         memory.turns.claim(START, repeats, Duration::from_secs(took_s), now(Duration::ZERO));
-        let mut home = memory.encode(&certifier);
+        let mut home = memory.encode(&signature_cache);
         let waits = [0, 1, 2].map(|later| {
             let mut process = Process::new(&stage, 600 * TICK, 5 * TICK, hours + later);
             let (began, at, _) = (600..).find_map(|tick| process.step(&stage, &mut home, TICK * tick)).unwrap();

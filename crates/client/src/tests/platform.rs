@@ -68,7 +68,7 @@ impl Platform for Recorder {
 fn light_client(platform: Recorder) -> LightClientOn<Recorder> {
     LightClientOn::on(
         platform,
-        Stage::new().certifier().into(),
+        Stage::new().signature_cache().into(),
         SERVERS,
         Limits { max_age: Duration::MAX, ..Limits::default() },
     )

@@ -2,7 +2,7 @@
 
 use super::history::{History, position};
 use crate::{
-    Accepted, Call, Certifier, Client, Delivery, Error, Event, Fault, Limits, Now, Question, RequestTask, Step,
+    Accepted, Call, Client, Delivery, Error, Event, Fault, Limits, Now, Question, RequestTask, SignatureCache, Step,
 };
 use std::{
     collections::BTreeMap,
@@ -10,9 +10,9 @@ use std::{
     time::Duration,
 };
 use troth_model::{
-    Catalogue, Cell, Committee, Condition, Era, Founding, Header, HeaderDomain, HeaderId, Moment, Network, Nonce,
-    Order, PublicKey, Query, Reply, Request, Rows, Scan, SecretKey, Signer, Stamp, StampDomain, Submission, Table,
-    TableId, TimeReading, Timestamp, Tree,
+    Catalogue, Cell, Committee, Condition, Era, Genesis, Header, HeaderDomain, HeaderId, Moment, Network, Nonce, Order,
+    PublicKey, Query, Reply, Request, Rows, Scan, SecretKey, Signer, Stamp, StampDomain, Submission, Table, TableId,
+    TimeReading, Timestamp, Tree,
     proof::{Node, PieceHead, ProofWriter},
     row, seal, state, system, wire,
 };
@@ -60,8 +60,7 @@ impl Stage {
         keys.sort_by_key(SecretKey::public);
         let catalogue = Catalogue::new(system::tables());
         let committee = Committee(keys.iter().map(SecretKey::public).collect());
-        let founding =
-            Founding { time: START, committee, catalogue: catalogue.hash(), tries: tries(&catalogue).hash() };
+        let founding = Genesis { time: START, committee, catalogue: catalogue.hash(), tries: tries(&catalogue).hash() };
         let network = Network {
             id: founding.id(),
             servers: Vec::new(),
@@ -73,12 +72,12 @@ impl Stage {
         Self { network, keys }
     }
 
-    pub fn certifier(&self) -> Certifier {
-        Certifier::new(&self.network).unwrap()
+    pub fn signature_cache(&self) -> SignatureCache {
+        SignatureCache::new(&self.network).unwrap()
     }
 
     pub fn client(&self, servers: usize, seed: u64) -> Client {
-        Client::new(self.certifier().into(), servers, Limits::default(), secret(seed))
+        Client::new(self.signature_cache().into(), servers, Limits::default(), secret(seed))
     }
 
     /// It has a time reading, and asks server 0 first.

@@ -26,7 +26,8 @@ fn a_proof_of_a_stall_ends_a_query_at_once_and_the_client_keeps_its_server() {
 
 /// Whether a query still gets to the one server that does not `lie`.
 fn is_answered(stage: &Stage, max_age: Duration, mut lie: impl FnMut(&Call, Now) -> Response) -> bool {
-    let mut client = Client::new(stage.certifier().into(), SERVERS, Limits { max_age, ..Limits::default() }, secret(1));
+    let mut client =
+        Client::new(stage.signature_cache().into(), SERVERS, Limits { max_age, ..Limits::default() }, secret(1));
     client.prefer(0);
     let ran = run_from(5 * STALL, &mut client, short_query(), |call, now| match call.server {
         11 => soon(stage.reply(Script { time: now.wall, ..Script::at(2) })),
@@ -96,7 +97,7 @@ fn a_younger_stall_holds_a_write_only_if_more_than_2f_stamps_show_it() {
     ];
     for (ages, servers) in readings {
         let limits = Limits { timeout: 4 * SECOND, life: Some(60 * SECOND), ..Limits::default() };
-        let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
+        let mut client = Client::new(stage.signature_cache().into(), SERVERS, limits, secret(0));
         let write = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
         let pending = stage.reply(Script { table: receipts::TABLE, ..Script::at(1) });
         let ran = run_from(young, &mut client, write, |call, now| {
@@ -110,7 +111,7 @@ fn a_younger_stall_holds_a_write_only_if_more_than_2f_stamps_show_it() {
 fn a_liar_cannot_hold_a_write_with_one_young_stall_after_another() {
     let (stage, young) = (Stage::new(), 5 * SECOND);
     let limits = Limits { life: Some(60 * SECOND), ..Limits::default() };
-    let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(0));
+    let mut client = Client::new(stage.signature_cache().into(), SERVERS, limits, secret(0));
     let write = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
     let ran = run_from(young + SECOND, &mut client, write, |call, now| {
         let height = (now.steady - young).as_millis() as u64 / 25;

@@ -37,11 +37,11 @@ struct Tally {
 /// The servers not listed are honest. For every other phone, the listed ones turn bad only halfway through.
 fn simulate(kinds: &[Kind]) -> Tally {
     let (stage, mut tally, mut random) = (Stage::new(), Tally::default(), fastrand::Rng::with_seed(1));
-    let (certifier, (_, truth)) = (Arc::new(stage.certifier()), stage.honest(1));
+    let (signature_cache, (_, truth)) = (Arc::new(stage.signature_cache()), stage.honest(1));
     let limits = Limits { max_age: 2 * QUERIES * GAP, ..Limits::default() };
     for light_client in 0..PHONES {
         let (mut client, mut is_open) =
-            (Client::new(certifier.clone(), SERVERS, limits, secret(light_client)), [false; SERVERS]);
+            (Client::new(signature_cache.clone(), SERVERS, limits, secret(light_client)), [false; SERVERS]);
         let bad_from = if light_client % 2 == 0 { 0 } else { QUERIES / 2 };
         for n in 0..QUERIES {
             let ran = run_from(n * GAP, &mut client, short_query(), |call: &Call, _: Now| {

@@ -87,7 +87,7 @@ impl Client {
         };
         let (floor, left_at) = (self.memory.floor(), self.memory.newest.clone());
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
-        let (epoch, query) = (self.certifier.trust().epoch(), question.query());
+        let (epoch, query) = (self.signature_cache.trust().epoch(), question.query());
         let request = Request { epoch, floor, catching_up, freshness, catalogue, query, page_halvings: 0 };
         let floor = unlinked.map_or(floor, |height| height.max(floor));
         let wakings = self.clock.wakings;
@@ -190,7 +190,7 @@ impl Client {
     /// A rival to a proof that was known before is ignored, or retired keys could stop every client with a fork.
     pub(crate) fn follow(&mut self, epochs: &[u8], epoch: u64) -> Result<(), Fault> {
         let proofs = EpochProof::decode_all(epochs).map_err(Rejection::from)?;
-        let (followed, trust) = (self.certifier.follow(&proofs), self.certifier.trust());
+        let (followed, trust) = (self.signature_cache.follow(&proofs), self.signature_cache.trust());
         self.memory.epoch = trust.epoch();
         let mut believed = trust.rival(&proofs, epoch)?.into_iter().chain(self.memory.newest.clone());
         self.memory.fork =
@@ -200,11 +200,11 @@ impl Client {
 
     /// Refuses a header of an epoch that has ended, since its keys may have leaked since.
     fn certify_current(&self, reply: &Reply, terms: &Terms) -> Result<CertifiedHeader, Fault> {
-        let trust = self.certifier.trust();
+        let trust = self.signature_cache.trust();
         if reply.header.epoch > trust.epoch() && !reply.epochs.is_empty() && trust.epoch() > terms.epoch {
             return Err(Fault::ManyEpochs);
         }
-        let header = self.certifier.certify(reply.header.clone(), reply.certificate)?;
+        let header = self.signature_cache.certify(reply.header.clone(), reply.certificate)?;
         match trust.proofs().last().filter(|_| !trust.is_current(&reply.header)) {
             None => Ok(header),
             Some(_) if reply.header.epoch >= terms.epoch && reply.header.height >= terms.floor => Err(Fault::Overtaken),
@@ -249,8 +249,8 @@ impl Client {
             None => self.clock.fix,
             Some(nonce) => {
                 let reading = reading.ok_or(Rejection::NoReading)?;
-                let time = self.certifier.time(nonce, reading)?;
-                let is_strict = self.certifier.trust().is_strict(reading) && dated > reading.strict_bound();
+                let time = self.signature_cache.time(nonce, reading)?;
+                let is_strict = self.signature_cache.trust().is_strict(reading) && dated > reading.strict_bound();
                 if terms.freshness == Freshness::Strict(nonce) && !is_strict {
                     return Err(Rejection::NotStrict.into());
                 }
@@ -280,10 +280,11 @@ impl Client {
 
     /// Whether this client must stop, because of `header` or from before.
     pub(crate) fn finds_fork(&mut self, header: &CertifiedHeader) -> bool {
-        let mut seen = self.memory.newest.clone().into_iter().chain(self.certifier.known_at(header.header().height));
+        let mut seen =
+            self.memory.newest.clone().into_iter().chain(self.signature_cache.known_at(header.header().height));
         let mut find = || {
             seen.find_map(|seen| Fork::between(&seen, header))
-                .or_else(|| Fork::at_epoch_end(header, &self.certifier.trust()))
+                .or_else(|| Fork::at_epoch_end(header, &self.signature_cache.trust()))
         };
         self.memory.fork = self.memory.fork.take().or_else(&mut find);
         self.memory.fork.is_some()

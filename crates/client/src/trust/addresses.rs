@@ -75,7 +75,7 @@ impl AddressBook {
 impl Client {
     /// See [`AddressBook::urls_of`].
     pub(crate) fn urls_of(&self, place: usize) -> Vec<Option<&str>> {
-        let (book, listed) = (&self.memory.addresses, self.certifier.listed());
+        let (book, listed) = (&self.memory.addresses, self.signature_cache.listed());
         if !self.limits.learns_addresses || book.epoch < listed.epoch() {
             return vec![None];
         }
@@ -119,7 +119,7 @@ impl Client {
         let unreachable = &mut self.dialling.unreachable;
         if is_unreachable && !unreachable.contains(&place) {
             unreachable.push(place);
-            if unreachable.len() == self.certifier.trust().committee().faults() + 1 {
+            if unreachable.len() == self.signature_cache.trust().committee().faults() + 1 {
                 self.memory.addresses.is_doubted = true;
             }
         }
@@ -132,8 +132,8 @@ impl Client {
 
     /// The query for the validators' addresses, if it is time to make it.
     pub(crate) fn address_query(&mut self, now: Duration) -> Option<Query> {
-        let (book, trust) = (&self.memory.addresses, self.certifier.trust());
-        let known_epoch = book.epoch.max(self.certifier.listed().epoch());
+        let (book, trust) = (&self.memory.addresses, self.signature_cache.trust());
+        let known_epoch = book.epoch.max(self.signature_cache.listed().epoch());
         let has_changed = self.has_heard_of_move()
             || self.memory.epoch > known_epoch
                 && trust.committee_of(self.memory.epoch) != trust.committee_of(known_epoch);

@@ -1,7 +1,7 @@
 //! All that one phone knows. `accept` says which replies it accepts.
 
 use crate::{
-    Certifier, Now, TrustedState,
+    Now, SignatureCache, TrustedState,
     selector::ServerSelector,
     trust::{addresses::Dialling, clock::Clock},
 };
@@ -22,16 +22,16 @@ const WAIT_MAX: Duration = Duration::from_secs(1 << 32);
 /// The state of one phone. Any number of [`crate::RequestTask`]s may be under way on it.
 #[derive(Debug)]
 pub struct Client {
-    pub(crate) certifier: Arc<Certifier>,
+    pub(crate) signature_cache: Arc<SignatureCache>,
     pub(crate) memory: TrustedState,
     pub(crate) clock: Clock,
     pub(crate) limits: Limits,
     pub(crate) selector: ServerSelector,
     pub(crate) dialling: Dialling,
-    /// Until when, by the monotonic clock, some request's survey may be under way.
-    pub(crate) surveying_until: Duration,
-    /// When it last surveyed. Clients that share a certifier share this too.
-    pub(crate) surveyed: Arc<Mutex<Option<Timestamp>>>,
+    /// Until when, by the monotonic clock, some request's cross-check may be under way.
+    pub(crate) cross_checking_until: Duration,
+    /// When it last cross-checked. Clients that share a certifier share this too.
+    pub(crate) cross_checked: Arc<Mutex<Option<Timestamp>>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -117,23 +117,23 @@ impl Limits {
 
 impl Client {
     /// A client that has seen nothing, and can ask `servers` servers. `seed` must be random and secret.
-    pub fn new(certifier: Arc<Certifier>, servers: usize, limits: Limits, seed: [u8; 32]) -> Self {
+    pub fn new(signature_cache: Arc<SignatureCache>, servers: usize, limits: Limits, seed: [u8; 32]) -> Self {
         let max_age = limits.max_age.min(limits.max_answer_age.unwrap_or(Duration::MAX));
         let [timeout, patience, write_patience] =
             [limits.timeout, limits.patience, limits.write_patience].map(|wait| wait.min(WAIT_MAX));
         let limits = Limits { max_age, timeout, patience, write_patience, ..limits };
         let mut clock = Clock::new(seed);
         let seed = u64::from_le_bytes(std::array::from_fn(|_| clock.draw().0[0]));
-        let selector = ServerSelector::new(servers, certifier.trust().committee().faults(), seed);
+        let selector = ServerSelector::new(servers, signature_cache.trust().committee().faults(), seed);
         Self {
-            memory: TrustedState::blank(&certifier),
-            surveyed: certifier.surveyed.clone(),
-            certifier,
+            memory: TrustedState::blank(&signature_cache),
+            cross_checked: signature_cache.cross_checked.clone(),
+            signature_cache,
             clock,
             limits,
             selector,
             dialling: Dialling::default(),
-            surveying_until: Duration::ZERO,
+            cross_checking_until: Duration::ZERO,
         }
     }
 
@@ -151,7 +151,7 @@ impl Client {
         if !self.finds_fork(&newest) && newest.header().height >= self.memory.floor() {
             self.memory.newest = Some(newest);
             // The first catalogue also stands in for a stored one that could not be checked.
-            if stored.catalogue.hash() != self.certifier.catalogue().hash() {
+            if stored.catalogue.hash() != self.signature_cache.catalogue().hash() {
                 self.memory.catalogue = stored.catalogue;
             }
         }

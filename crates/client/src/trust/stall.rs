@@ -16,9 +16,9 @@ impl Client {
     pub(crate) fn check_young_stall(&self, body: &[u8], terms: &Terms) -> Option<Stall> {
         let reply = Reply::decode(body).ok()?;
         let reading = reply.reading.as_ref()?;
-        self.certifier.time(terms.freshness.nonce()?, reading).ok()?;
+        self.signature_cache.time(terms.freshness.nonce()?, reading).ok()?;
         let age = reading.header_age();
-        let is_proven = self.certifier.trust().is_strict(reading) && age >= Stall::LENGTH_FOR_WRITES_MIN;
+        let is_proven = self.signature_cache.trust().is_strict(reading) && age >= Stall::LENGTH_FOR_WRITES_MIN;
         is_proven.then_some(Stall { height: reply.header.height, age, answer: None, results: None })
     }
 
@@ -27,13 +27,13 @@ impl Client {
         let &Fault::TooOld { height, age, max_age } = fault else { return None };
         let reply = Reply::decode(body).ok()?;
         let reading = reply.reading.as_ref()?;
-        let time = self.certifier.time(terms.freshness.nonce()?, reading).ok()?;
+        let time = self.signature_cache.time(terms.freshness.nonce()?, reading).ok()?;
         // Rows whose age is unknown are of no use to the caller.
         reading.coverage().age(reply.header.time, time)?;
-        if !self.certifier.trust().is_strict(reading) || reading.header_age() < Stall::LENGTH_MIN.max(max_age) {
+        if !self.signature_cache.trust().is_strict(reading) || reading.header_age() < Stall::LENGTH_MIN.max(max_age) {
             return None;
         }
-        let header = self.certifier.certify(reply.header, reply.certificate).ok()?;
+        let header = self.signature_cache.certify(reply.header, reply.certificate).ok()?;
         let catalogue = terms.catalogue_of(&header, reply.catalogue).ok()?;
         let results = troth_verify::verify(query, &header, &catalogue, reply.proofs).ok()?;
         Some(Stall { height, age, answer: None, results: Some((results, catalogue)) })

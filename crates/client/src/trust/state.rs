@@ -1,7 +1,7 @@
 //! What a client must not forget.
 
 use crate::{
-    Certifier,
+    SignatureCache,
     trust::addresses::AddressBook,
     turns::{Turn, Turns},
 };
@@ -17,7 +17,7 @@ pub struct TrustedState {
     pub(crate) newest: Option<CertifiedHeader>,
     pub(crate) catalogue: Arc<Catalogue>,
     pub(crate) fork: Option<Fork>,
-    /// The newest epoch that it knows. Its [`Certifier`] holds the proofs.
+    /// The newest epoch that it knows. Its [`SignatureCache`] holds the proofs.
     pub(crate) epoch: u64,
     pub(crate) addresses: AddressBook,
     /// Losing this costs only time. It is stored after the rest, if any request has the turn.
@@ -54,8 +54,8 @@ impl TrustedState {
     pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + EpochProof::ALL_BYTES_MAX + (256 << 10);
 
     /// Of a client that has seen nothing.
-    pub fn blank(certifier: &Certifier) -> Self {
-        let (catalogue, epoch) = (certifier.catalogue().clone(), certifier.listed().epoch());
+    pub fn blank(signature_cache: &SignatureCache) -> Self {
+        let (catalogue, epoch) = (signature_cache.catalogue().clone(), signature_cache.listed().epoch());
         Self { newest: None, catalogue, fork: None, epoch, addresses: AddressBook::default(), turns: Turns::default() }
     }
 
@@ -83,31 +83,31 @@ impl TrustedState {
         &self.catalogue
     }
 
-    pub fn encode(&self, certifier: &Certifier) -> Vec<u8> {
+    pub fn encode(&self, signature_cache: &SignatureCache) -> Vec<u8> {
         let signed = |header: &CertifiedHeader| (header.header().clone(), header.certificate().to_vec());
-        let is_changed = self.catalogue.hash() != certifier.catalogue().hash();
+        let is_changed = self.catalogue.hash() != signature_cache.catalogue().hash();
         let mut bytes = wire::encode(&Stored {
             version: Self::VERSION,
             newest: self.newest.as_ref().map(signed),
             catalogue: is_changed.then(|| self.catalogue.bytes().to_vec()),
             fork: self.fork.as_ref().map(Fork::encode),
         });
-        wire::put_bytes(&mut bytes, &EpochProof::encode_all(&certifier.trust().proofs()[..self.epoch as usize]));
+        wire::put_bytes(&mut bytes, &EpochProof::encode_all(&signature_cache.trust().proofs()[..self.epoch as usize]));
         wire::put(&mut bytes, &(&self.addresses, self.addresses.checksum(), self.catalogue.hash()));
         bytes.extend(self.turns.turn.iter().flat_map(wire::encode));
         bytes
     }
 
     /// Headers are certified again, which refuses those that are damaged or of another network.
-    pub fn decode(bytes: &[u8], certifier: &Certifier) -> Result<Self, StateError> {
+    pub fn decode(bytes: &[u8], signature_cache: &SignatureCache) -> Result<Self, StateError> {
         match *bytes {
-            [1..=Self::VERSION, ..] => Self::decode_known(bytes, certifier).map_err(StateError::Damaged),
+            [1..=Self::VERSION, ..] => Self::decode_known(bytes, signature_cache).map_err(StateError::Damaged),
             [version @ 1..=Self::VERSION_MAX, ..] => Err(StateError::Newer(version)),
             _ => Err(StateError::Damaged(Malformed("record of what was seen: it is in no known version").into())),
         }
     }
 
-    fn decode_known(bytes: &[u8], certifier: &Certifier) -> Result<Self, Rejection> {
+    fn decode_known(bytes: &[u8], signature_cache: &SignatureCache) -> Result<Self, Rejection> {
         let (what, mut reader) = ("record of what was seen", wire::Reader(bytes));
         if bytes.len() > Self::BYTES_MAX {
             return Err(Malformed("message: it is too long").into());
@@ -125,8 +125,8 @@ impl TrustedState {
         let turn = (!reader.0.is_empty()).then(|| wire::decode::<Turn>(reader.0, Self::BYTES_MAX, what)).transpose()?;
 
         // A newer network.json may contradict the home. That is a fork and not damage, and `Client::recall` will find it.
-        let (followed, trust) = (certifier.follow(&proofs), certifier.trust());
-        let certify = |(header, certificate): Signed| match certifier.certify(header.clone(), &certificate) {
+        let (followed, trust) = (signature_cache.follow(&proofs), signature_cache.trust());
+        let certify = |(header, certificate): Signed| match signature_cache.certify(header.clone(), &certificate) {
             Err(Rejection::OutsideEpoch(epoch)) => trust.as_of(epoch).certify(header, &certificate),
             certified => certified,
         };
@@ -135,12 +135,12 @@ impl TrustedState {
             None => followed.and_then(|()| stored.newest.map(certify).transpose())?,
         };
         let epoch = trust.epoch().min(proofs.len() as u64);
-        let mut memory = Self { newest, epoch, addresses, ..Self::blank(certifier) };
+        let mut memory = Self { newest, epoch, addresses, ..Self::blank(signature_cache) };
         memory.turns.turn = turn;
         // Nothing would show damage to the catalogue of an older version, so it is left out. The next reply brings it again.
         if let Some(hash) = catalogue_hash {
             if let Some(catalogue) = stored.catalogue {
-                memory.catalogue = Catalogue::decode(&catalogue)?.succeeding(certifier.catalogue()).into();
+                memory.catalogue = Catalogue::decode(&catalogue)?.succeeding(signature_cache.catalogue()).into();
             }
             if memory.catalogue.hash() != hash {
                 return Err(Malformed(what).into());

@@ -17,18 +17,18 @@ impl Client {
         let time = self.time(now)?;
         let BacklogProof { notes, key_reply } = wire::decode(proof, proof.len(), "proof of a backlog").ok()?;
         let reply = Reply::decode(&key_reply).ok()?;
-        let header = self.certifier.certify(reply.header, reply.certificate).ok()?;
-        self.certifier.trust().is_current(header.header()).then_some(())?;
+        let header = self.signature_cache.certify(reply.header, reply.certificate).ok()?;
+        self.signature_cache.trust().is_current(header.header()).then_some(())?;
         let signer = troth_verify::signer(key, &header, &self.memory.catalogue, reply.proofs).ok()?.into_inner()?;
 
-        let holds = notes.len() == BacklogProof::notes_needed(self.certifier.trust().committee())
+        let holds = notes.len() == BacklogProof::notes_needed(self.signature_cache.trust().committee())
             && notes.is_sorted_by(|a, b| a.server < b.server)
             // The key may once have been another member's.
             && time.since(header.header().time) <= self.limits.max_age
             && notes.iter().all(|note| {
                 time.since(note.time).max(note.time.since(time)) <= NOTE_LIFE
                     && note.signers.contains(&signer)
-                    && self.certifier.is_signed(note)
+                    && self.signature_cache.is_signed(note)
             });
         holds.then_some(())
     }

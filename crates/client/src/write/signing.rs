@@ -13,7 +13,7 @@ impl Client {
         salt: [u8; 16],
     ) -> Result<SignedTransaction, TooLarge> {
         Ok(Self::unsigned(key.public(), intent, time.after(self.limits.life()), salt)?
-            .sign(self.certifier.trust().id(), key))
+            .sign(self.signature_cache.trust().id(), key))
     }
 
     pub(crate) fn unsigned(

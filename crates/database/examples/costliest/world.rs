@@ -4,7 +4,7 @@ use crate::case::{Case, Gene::*};
 use std::{sync::Arc, time::Duration};
 use troth_database::{Database, MemoryBudget, State, StateBuilder};
 use troth_model::{
-    ColumnId, Committee, Founding, Header, Reads, SecretKey, SignedTransaction, Statement, TableId, Timestamp,
+    ColumnId, Committee, Genesis, Header, Reads, SecretKey, SignedTransaction, Statement, TableId, Timestamp,
     Transaction, Value,
 };
 use troth_trie::MemoryStore;
@@ -64,7 +64,7 @@ impl World {
         let (database, state) = Database::open(store, MemoryBudget::of_cache(4 << 30)).expect("the store works");
         let committee = Committee(vec![key.public()]);
         let catalogue = state.catalogue().hash();
-        let header = Founding { time: Timestamp(0), committee, catalogue, tries: state.tries() }.header();
+        let header = Genesis { time: Timestamp(0), committee, catalogue, tries: state.tries() }.header();
         Some(Self { table, chains, rows, key, database, state, header })
     }
 

@@ -21,7 +21,7 @@ pub fn record() -> Recorder {
 
 fn at_home() -> Announcement {
     let (url, peer_address) = (Some("https://a.example".into()), Some("a.example:7450".into()));
-    Announcement { url, peer_address, rules: Rules::NEWEST.version, takeover: None }
+    Announcement { url, peer_address, rules: Rules::NEWEST.version, incarnation: None }
 }
 
 fn announcement(chain: &Recorder, server: i64, announcement: Announcement) -> Transaction {
@@ -75,9 +75,9 @@ fn replacement(chain: &mut Recorder) {
 
 fn announcements(chain: &mut Recorder) {
     let (interval, earned) = (Announcement::INTERVAL_MIN, Announcement::EARNED_EVERY);
-    for (wait, takeover) in [(earned, 9), (interval - SECOND, 10), (SECOND, 3), (earned - SECOND, 11), (earned, 0)] {
+    for (wait, incarnation) in [(earned, 9), (interval - SECOND, 10), (SECOND, 3), (earned - SECOND, 11), (earned, 0)] {
         chain.time = chain.replica.header.time.after(wait);
-        let announced = Announcement { takeover: Some(takeover), ..at_home() };
+        let announced = Announcement { incarnation: Some(incarnation), ..at_home() };
         chain.commit([announcement(chain, NEWCOMER, announced), announcement(chain, NEWCOMER, at_home())]);
     }
     chain.time = chain.time.after(earned);

@@ -1,4 +1,4 @@
-//! A store as a server that is short of memory leaves it: with spilled tails, parked patches and paged crowns.
+//! A store as a server that is short of memory leaves it: with spilled tails, parked patches and paged interiors.
 
 use crate::{
     recording::Recording,
@@ -19,7 +19,7 @@ pub fn at_height(recording: &Recording, height: usize) -> Vec<u8> {
             replica.finalize(&recorded.block, executed.state);
         }
         replica.database.limit_resident_bytes(memory_bytes);
-        replica.database.limit_crown_bytes(memory_bytes);
+        replica.database.limit_interior_bytes(memory_bytes);
         replica.database.save().unwrap();
     }
     let mut bytes = vec![0; store.size_bytes() as usize];

@@ -124,8 +124,8 @@ impl<'w, E: From<StoreError>, P: FnMut(&Shape, Step) -> Result<(), E>> Descent<'
                 (self.pay)(self.walk.shape(), Step::OpenComb(comb))?;
             }
             let Opened::Branch { left, right } = self.walk.open(open.node)? else { continue };
-            // Only a small table is opened below its crown, and there any number that all servers share will do.
-            let bit = open.node.crown_bit().unwrap_or(open.rows as usize);
+            // Only a small table is opened below its interior, and there any number that all servers share will do.
+            let bit = open.node.interior_bit().unwrap_or(open.rows as usize);
             match (self.reach(left, paths.weight)?, self.reach(right, paths.weight)?) {
                 (Some(left), Some(right)) => {
                     let sides = [left, right].into_iter().zip(paths.split(bit, left.rows, right.rows));

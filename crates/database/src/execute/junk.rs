@@ -153,7 +153,7 @@ mod tests {
     use super::*;
     use crate::{Allowance, StateBuilder, execute};
     use std::sync::Arc;
-    use troth_model::{Catalogue, Committee, Founding, Hash, Header, SecretKey, Statement};
+    use troth_model::{Catalogue, Committee, Genesis, Hash, Header, SecretKey, Statement};
     use troth_trie::MemoryStore;
 
     const HOUR: u64 = Transaction::LIFE_MAX.as_millis() as u64;
@@ -172,7 +172,7 @@ mod tests {
         genesis.add_key(0, member.public()).unwrap();
         let mut state = genesis.finish().unwrap();
         let committee = Committee(Vec::new());
-        let founding = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() };
+        let founding = Genesis { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() };
         let mut header = founding.header();
 
         // How many of the block's transactions get no receipt, and how many empty ones would be as long as its junk.

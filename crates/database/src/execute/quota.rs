@@ -42,7 +42,7 @@ pub fn of_row(bytes: usize) -> u64 {
     bytes.next_multiple_of(BYTES_PER_WEIGHT) as u64
 }
 
-/// The most memory that the crowns take for rows, whatever their keys, if they count for `bytes`.
+/// The most memory that the interiors take for rows, whatever their keys, if they count for `bytes`.
 ///
 /// The default quotas follow from it, and every party must work out the same ones whichever version it runs.
 pub fn most_memory_for(catalogue: &Catalogue, bytes: u64) -> u64 {

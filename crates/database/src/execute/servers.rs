@@ -45,7 +45,7 @@ impl State {
 pub(super) fn add_founders(tables: &mut Tables, ids: EpochTables, committee: &Committee) -> Result<(), Failure> {
     let rules = tables.schema().catalogue.rules().version;
     for &key in &committee.0 {
-        let announcement = Announcement { url: None, peer_address: None, rules, takeover: None };
+        let announcement = Announcement { url: None, peer_address: None, rules, incarnation: None };
         let record = ServerRecord { key, is_validator: true, announcement, announced_at: None, announcements_left: 0 };
         store(tables, ids, None, &record)?;
     }
@@ -70,10 +70,10 @@ pub(super) fn announced_after(transaction: &SignedTransaction) -> Option<Option<
 pub(super) fn announce(tables: &mut Tables, key: PublicKey, announcement: &Announcement) -> Result<(), Failure> {
     let ids = tables.schema().epochs.ok_or(Failure::Rejected(Reason::NoGovernance))?;
     let (old, bytes) = find(tables, ids, key)?.ok_or(Failure::Rejected(Reason::NotServerKey))?;
-    // A folder that has been replaced must not erase the takeover that shows it.
-    let takeover = announcement.takeover.max(old.announcement.takeover);
+    // A folder that has been replaced must not erase the incarnation that shows it.
+    let incarnation = announcement.incarnation.max(old.announcement.incarnation);
     let record = ServerRecord {
-        announcement: Announcement { takeover, ..announcement.clone() },
+        announcement: Announcement { incarnation, ..announcement.clone() },
         announced_at: Some(tables.seconds()),
         announcements_left: old.announcements_left_at(tables.seconds()) - 1,
         ..old
@@ -88,7 +88,7 @@ pub(super) fn propose(tables: &mut Tables, change: &EpochChange) -> Result<(), F
     let prepaid = shared.min(CANDIDATE_ANNOUNCEMENTS);
     for &key in &change.added {
         let (record, old) = find(tables, ids, key)?.unzip();
-        let announcement = Announcement { url: None, peer_address: None, rules: 0, takeover: None };
+        let announcement = Announcement { url: None, peer_address: None, rules: 0, incarnation: None };
         let unannounced =
             ServerRecord { key, is_validator: false, announcement, announced_at: None, announcements_left: 0 };
         let record = record.unwrap_or(unannounced);

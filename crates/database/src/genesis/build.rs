@@ -25,7 +25,7 @@ pub struct Build<'a> {
 #[derive(Default)]
 pub struct Progress {
     entries: u64,
-    /// What the crowns and tails of all the tries take.
+    /// What the interiors and tails of all the tries take.
     memory_bytes: u64,
     unsynced_bytes: usize,
 }
@@ -72,7 +72,7 @@ impl Build<'_> {
         })
     }
 
-    /// The tries that are built later need a little room too, since the right edge of a crown cannot be paged out.
+    /// The tries that are built later need a little room too, since the right edge of an interior cannot be paged out.
     fn is_short_of_memory(&self, more_bytes: u64) -> bool {
         let memory_bytes = self.progress.lock().expect("no holder panics").memory_bytes + more_bytes;
         memory_bytes > self.sizes.budget.index_bytes() / 4 * 3

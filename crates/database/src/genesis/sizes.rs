@@ -1,4 +1,4 @@
-//! How a load divides its memory. It leaves a third to the crowns that it builds, and a third to its caller and the system.
+//! How a load divides its memory. It leaves a third to the interiors that it builds, and a third to its caller and the system.
 
 use troth_trie::MemoryBudget;
 

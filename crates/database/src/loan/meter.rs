@@ -24,7 +24,7 @@ impl LightBlock {
     pub const DECODED_BYTES: u64 = 12_000_000;
     /// The work of one transaction bounds the rows that it finds and makes.
     pub const TRANSACTION_WORK: u64 = 100_000;
-    /// Of the crown nodes that all unsaved blocks have made. Any more must fit in the share for what is unsaved.
+    /// Of the interior nodes that all unsaved blocks have made. Any more must fit in the share for what is unsaved.
     pub const NODE_BYTES: u64 = 12_000_000;
 }
 
@@ -102,7 +102,7 @@ impl Meter {
         }
     }
 
-    /// The memory of the crown nodes that the block's changes make.
+    /// The memory of the interior nodes that the block's changes make.
     pub fn node_bytes(&self) -> u64 {
         self.0.as_ref().map_or(0, |watch| watch.node_bytes.load(Relaxed))
     }

@@ -54,7 +54,7 @@ fn visit_rows(
     visit: &mut impl FnMut(&[u8]) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     walk.detour(|walk| match walk.open(top)? {
-        Opened::Branch { left, right } if top.crown_bit().is_some() => {
+        Opened::Branch { left, right } if top.interior_bit().is_some() => {
             visit_rows(walk, left, visit).and_then(|()| visit_rows(walk, right, visit))
         }
         _ => walk.visit_all(top, |_, row| row.map_or(Ok(()), &mut *visit)),

@@ -27,7 +27,7 @@ macro_rules! replay_tests {
             }
 
             #[test]
-            fn replays_on_a_server_that_keeps_its_crowns_on_the_disk() {
+            fn replays_on_a_server_that_keeps_its_interiors_on_the_disk() {
                 super::replay($file, super::PAGING_SERVER);
             }
         }
@@ -73,7 +73,7 @@ struct Server {
     threads: usize,
     cache_bytes: u64,
     parks_tails: bool,
-    pages_crowns: bool,
+    pages_interiors: bool,
     blocks_between_saves: u64,
     blocks_between_crashes: u64,
 }
@@ -82,7 +82,7 @@ const LARGE_SERVER: Server = Server {
     threads: 4,
     cache_bytes: 256 << 20,
     parks_tails: false,
-    pages_crowns: false,
+    pages_interiors: false,
     blocks_between_saves: 50,
     blocks_between_crashes: u64::MAX,
 };
@@ -90,15 +90,15 @@ const SMALL_SERVER: Server = Server {
     threads: 1,
     cache_bytes: 1 << 20,
     parks_tails: true,
-    pages_crowns: false,
+    pages_interiors: false,
     blocks_between_saves: 3,
     blocks_between_crashes: 13,
 };
-const PAGING_SERVER: Server = Server { threads: 2, pages_crowns: true, blocks_between_saves: 2, ..SMALL_SERVER };
+const PAGING_SERVER: Server = Server { threads: 2, pages_interiors: true, blocks_between_saves: 2, ..SMALL_SERVER };
 
 impl Server {
     fn budget(&self) -> MemoryBudget {
-        let server_bytes = if self.pages_crowns { PAGING_SERVER_BYTES } else { u64::MAX };
+        let server_bytes = if self.pages_interiors { PAGING_SERVER_BYTES } else { u64::MAX };
         MemoryBudget { cache_bytes: self.cache_bytes, server_bytes, lent_bytes: 0 }
     }
 }
@@ -143,8 +143,8 @@ fn replay_rest(file: &str, recording: &Recording, server: &Server, mut replica: 
             if server.parks_tails {
                 replica.database.limit_resident_bytes(0);
             }
-            if server.pages_crowns {
-                replica.database.limit_crown_bytes(0);
+            if server.pages_interiors {
+                replica.database.limit_interior_bytes(0);
             }
             replica.database.save().unwrap();
         }

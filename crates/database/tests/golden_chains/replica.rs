@@ -7,7 +7,7 @@ use troth_database::{
     Allowance, Budget, Database, Executed, Inadmissible, MemoryBudget, Quota, State, StateBuilder, Transition,
 };
 use troth_model::{
-    Catalogue, Committee, Era, Founding, Header, Receipt, Reply, SignedTransaction,
+    Catalogue, Committee, Era, Genesis, Header, Receipt, Reply, SignedTransaction,
     proof::{Node, PieceHead, ProofReader},
     row,
     system::receipts,
@@ -15,7 +15,7 @@ use troth_model::{
 };
 use troth_trie::MemoryStore;
 
-/// With so little memory, a page of a crown has three entries, and large blocks write their own pages.
+/// With so little memory, a page of an interior has three entries, and large blocks write their own pages.
 pub const PAGING_SERVER_BYTES: u64 = 3 << 20;
 /// Execution stores the certificate that ended an epoch, but does not check it.
 const CERTIFICATE: &[u8] = &[7; 300];
@@ -48,7 +48,7 @@ impl Replica {
         builder.finish().unwrap();
 
         let (database, state) = Database::open(store, budget).unwrap();
-        let founding = Founding {
+        let founding = Genesis {
             time: first.time,
             committee: Committee(epochs.founders.clone()),
             catalogue: state.catalogue().hash(),

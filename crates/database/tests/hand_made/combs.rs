@@ -18,7 +18,7 @@ const N: ColumnId = ColumnId(4);
 const PADDING: ColumnId = ColumnId(5);
 
 const BLOCKS: u64 = 30;
-/// What the crowns may grow by in one block. Tails that take more are parked.
+/// What the interiors may grow by in one block. Tails that take more are parked.
 const SPARE_INDEX_BYTES: u64 = 80_000;
 
 #[test]

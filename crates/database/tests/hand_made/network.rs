@@ -9,7 +9,7 @@ use crate::{
     validator::Validator,
 };
 use troth_database::{Allowance, StateBuilder};
-use troth_model::{Committee, Founding, Header, Reply, SignedTransaction, TableId, Timestamp};
+use troth_model::{Committee, Genesis, Header, Reply, SignedTransaction, TableId, Timestamp};
 
 pub struct Network {
     pub leader: Validator,
@@ -30,7 +30,7 @@ impl Network {
         };
         let leader = Validator::new(&catalogue, 4, 64 << 20, add_members);
         let voter = Validator::new(&catalogue, 1, 0, add_members);
-        let founding = Founding {
+        let founding = Genesis {
             time: Timestamp(0),
             committee: Committee(Vec::new()),
             catalogue: catalogue.hash(),

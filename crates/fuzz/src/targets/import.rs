@@ -22,6 +22,9 @@ pub fn run(bytes: &[u8]) {
 
 fn rows_in(bytes: &[u8]) -> usize {
     let (mapping, file) = crate::text_and_data(bytes);
-    let read = |table| troth_cli::read_rows(TYPED.0.catalogue().find(table).unwrap().1, &mapping, file).unwrap_or(0);
+    let read = |table| {
+        troth_import::reader::fuzzing::read_rows(TYPED.0.catalogue().find(table).unwrap().1, &mapping, file)
+            .unwrap_or(0)
+    };
     read("gifts") + read("people")
 }

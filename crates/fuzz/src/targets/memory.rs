@@ -2,11 +2,11 @@
 
 use crate::specimen::{QUERIES, TEST_CHAIN};
 use std::sync::LazyLock;
-use troth_client::{Certifier, TrustedState};
+use troth_client::{SignatureCache, TrustedState};
 use troth_model::Height;
 use troth_testkit::TestClient;
 
-static CERTIFIER: LazyLock<Certifier> = LazyLock::new(|| Certifier::new(&TEST_CHAIN.network).unwrap());
+static SIGNATURE_CACHE: LazyLock<SignatureCache> = LazyLock::new(|| SignatureCache::new(&TEST_CHAIN.network).unwrap());
 
 fn stored() -> Vec<u8> {
     let mut client = TestClient::new(&TEST_CHAIN, 12, Default::default());
@@ -19,7 +19,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn run(bytes: &[u8]) {
-    if let Ok(memory) = TrustedState::decode(bytes, &CERTIFIER) {
+    if let Ok(memory) = TrustedState::decode(bytes, &SIGNATURE_CACHE) {
         assert!([Height(0), TEST_CHAIN.header().height].contains(&memory.floor()));
     }
 }

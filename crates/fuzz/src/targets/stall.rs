@@ -5,12 +5,13 @@ use std::{
     sync::{Arc, LazyLock},
     time::Duration,
 };
-use troth_client::{Certifier, Client, Delivery, Error, Event, Limits, Now, RequestTask, Step};
+use troth_client::{Client, Delivery, Error, Event, Limits, Now, RequestTask, SignatureCache, Step};
 use troth_model::{Reply, Request};
 
 use crate::specimen::{QUERIES, TEST_CHAIN};
 
-static CERTIFIER: LazyLock<Arc<Certifier>> = LazyLock::new(|| Certifier::new(&TEST_CHAIN.network).unwrap().into());
+static SIGNATURE_CACHE: LazyLock<Arc<SignatureCache>> =
+    LazyLock::new(|| SignatureCache::new(&TEST_CHAIN.network).unwrap().into());
 
 /// Client n gets n stamps.
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -37,7 +38,7 @@ fn now() -> Now {
 }
 
 fn proves_stall(client: u8, reply: impl FnOnce(Request) -> Vec<u8>) -> bool {
-    let mut client = Client::new(CERTIFIER.clone(), 12, Limits::default(), [client; 32]);
+    let mut client = Client::new(SIGNATURE_CACHE.clone(), 12, Limits::default(), [client; 32]);
     let mut task = RequestTask::new(QUERIES[0].clone(), &client, now());
     let Step::Wait { call: Some(call), .. } = task.step(&mut client, now(), Event::Wake) else {
         panic!("it asks nobody")

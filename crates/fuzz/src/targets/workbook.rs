@@ -57,5 +57,5 @@ fn rows_in(bytes: &[u8]) -> Result<usize, String> {
         archive.write_all(part).unwrap();
     }
     let (table, file) = (TYPED.0.catalogue().find("gifts").unwrap().1, archive.finish().unwrap().into_inner());
-    troth_cli::read_rows(table, "", &file).map_err(|error| format!("{error:#}"))
+    troth_import::reader::fuzzing::read_rows(table, "", &file).map_err(|error| format!("{error:#}"))
 }

@@ -76,7 +76,7 @@ pub struct Started {
     pub seconds: f64,
     pub memory_bytes: u64,
     /// The parts of that which grow with the data.
-    pub crowns_bytes: u64,
+    pub interiors_bytes: u64,
     pub tails_bytes: u64,
     /// The machine's memory, or the control group's limit if that is less.
     pub memory_allowed_bytes: u64,
@@ -130,7 +130,7 @@ impl Alone {
         let started = Started {
             seconds,
             memory_bytes: Memory::now().resident_bytes,
-            crowns_bytes: test_chain.database.usage().fixed_bytes,
+            interiors_bytes: test_chain.database.usage().fixed_bytes,
             tails_bytes: test_chain.database.usage().resident_bytes,
             memory_allowed_bytes: limits.memory_bytes,
             cache_bytes: limits.cache_size(),
@@ -147,10 +147,10 @@ impl Alone {
         database.limit_resident_bytes(database.usage().resident_bytes * percent / 100);
     }
 
-    /// The same for the crowns.
-    pub fn limit_crowns(&self, percent: u64) {
+    /// The same for the interiors.
+    pub fn limit_interiors(&self, percent: u64) {
         let database = &self.test_chain.database;
-        database.limit_crown_bytes(database.usage().fixed_bytes * percent / 100);
+        database.limit_interior_bytes(database.usage().fixed_bytes * percent / 100);
     }
 }
 

@@ -221,7 +221,7 @@ impl Crowd {
         });
         let phone = LightClient::new(&servers.apart(usize::MAX), self.load.setting.limits());
         if self.load.setting.visits.is_some_and(|visits| visits.surveys) {
-            phone.survey_alone();
+            phone.cross_check_alone();
         }
         OwnClient { phone, open_sockets }
     }

@@ -75,9 +75,9 @@ struct RunArgs {
     /// Keep only this share of the tails that are in memory at the start, as a server that is short of memory would
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u64).range(..=100))]
     tails: Option<u64>,
-    /// The same for the crowns
+    /// The same for the interiors
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u64).range(..=100))]
-    crowns: Option<u64>,
+    interiors: Option<u64>,
     /// Empty the system's cache of the database's file after each save in a lap
     #[arg(long)]
     cold: bool,
@@ -204,7 +204,7 @@ fn measure(
     );
     let (mut alone, start) = Alone::open(ledger, folder, args.cache.map(|mib| u64::from(mib) << 20))?;
     args.tails.into_iter().for_each(|percent| alone.limit_tails(percent));
-    args.crowns.into_iter().for_each(|percent| alone.limit_crowns(percent));
+    args.interiors.into_iter().for_each(|percent| alone.limit_interiors(percent));
 
     let mut soak = |part: &str, rows_per_s, laps| -> Result<Option<Lap>> {
         if laps == 0 {

@@ -5,7 +5,7 @@
 //! certificate = HeaderId, one bit for each server (lowest first), their signatures
 //! ```
 
-use crate::{Founding, Hash, Height, Signature, Timestamp, wire};
+use crate::{Genesis, Hash, Height, Signature, Timestamp, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -38,7 +38,7 @@ impl HeaderId {
 }
 
 impl HeaderDomain {
-    pub fn new(founding: &Founding) -> Self {
+    pub fn new(founding: &Genesis) -> Self {
         let mut prefix = Vec::new();
         wire::put_bytes(&mut prefix, &[&founding.namespace(), b"_HEADER".as_slice()].concat());
         Self(prefix)

@@ -3,7 +3,7 @@
 //! Every header's `next_committee` is the hash of an [`EpochConfig`]. All but an epoch's last header name their own epoch's.
 //! The last names the next epoch's, so its certificate hands the chain over. No honest server signs a later header of that epoch.
 
-use crate::{Committee, Domain, Founding, Hash, Header, Malformed, Rules, Signature, digest, wire};
+use crate::{Committee, Domain, Genesis, Hash, Header, Malformed, Rules, Signature, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Who votes in an epoch, and under which rules.
@@ -28,7 +28,7 @@ impl EpochConfig {
     pub const SERVERS_MAX: usize = 256;
 
     /// `rules` are those of the founding's catalogue.
-    pub fn first(founding: &Founding, rules: &Rules) -> Self {
+    pub fn first(founding: &Genesis, rules: &Rules) -> Self {
         Self { rules: rules.version, number: 0, committee: founding.committee.clone() }
     }
 

@@ -3,7 +3,7 @@
 //! It sends a [`Nonce`]. The server gathers nonces under one Merkle root, and voters sign that root together with what
 //! their clocks say. None of them could have signed before the nonce was drawn.
 
-use crate::{Committee, Domain, Founding, Hash, Signature, Timestamp, Tree, digest, wire};
+use crate::{Committee, Domain, Genesis, Hash, Signature, Timestamp, Tree, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
 
@@ -159,13 +159,13 @@ impl TimeReading {
 
 impl StampDomain {
     /// For epoch 0.
-    pub fn new(founding: &Founding) -> Self {
+    pub fn new(founding: &Genesis) -> Self {
         Self::of_epoch(founding, 0)
     }
 
     /// A stamp counts only in the epoch in which it was made. So a validator that stays on cannot date the last headers of
     /// the old epoch for a client that has not heard of the change. The domain of epoch 0 has no number.
-    pub fn of_epoch(founding: &Founding, epoch: u64) -> Self {
+    pub fn of_epoch(founding: &Genesis, epoch: u64) -> Self {
         let epoch = if epoch == 0 { Vec::new() } else { epoch.to_le_bytes().into() };
         let mut prefix = Vec::new();
         wire::put_bytes(&mut prefix, &[&founding.namespace(), b"_TIME".as_slice(), &epoch].concat());

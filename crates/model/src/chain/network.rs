@@ -28,7 +28,7 @@ impl Committee {
 /// What the members agreed on before there was consensus. Its hash is the network's id.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Founding {
+pub struct Genesis {
     #[serde(rename = "time_ms")]
     pub time: Timestamp,
     pub committee: Committee,
@@ -38,7 +38,7 @@ pub struct Founding {
     pub tries: Hash,
 }
 
-impl Founding {
+impl Genesis {
     pub fn id(&self) -> Hash {
         digest(Domain::Network, &wire::encode(self))
     }
@@ -76,7 +76,7 @@ pub struct Network {
     /// Like the addresses, they are not part of the id, and no answer depends on them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tls_roots: Vec<String>,
-    pub founding: Founding,
+    pub founding: Genesis,
     /// The first catalogue, so that even a phone's first query takes one round trip.
     #[serde(with = "hex")]
     pub catalogue: Vec<u8>,

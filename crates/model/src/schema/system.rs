@@ -137,7 +137,7 @@ pub mod servers {
     pub const RULES: ColumnId = ColumnId(6);
     pub const ANNOUNCED_AT: ColumnId = ColumnId(7);
     pub const ANNOUNCEMENTS_LEFT: ColumnId = ColumnId(8);
-    pub const TAKEOVER: ColumnId = ColumnId(9);
+    pub const INCARNATION: ColumnId = ColumnId(9);
 }
 
 /// One row for each epoch. The last block of the epoch before writes it.

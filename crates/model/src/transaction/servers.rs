@@ -4,7 +4,9 @@
 
 use crate::{
     Catalogue, Cell, Committee, Condition, Moment, Order, PublicKey, Query, Reason, Rows, Scan, Value, row,
-    system::servers::{self, ANNOUNCED_AT, ANNOUNCEMENTS_LEFT, IS_VALIDATOR, KEY, PEER_ADDRESS, RULES, TAKEOVER, URL},
+    system::servers::{
+        self, ANNOUNCED_AT, ANNOUNCEMENTS_LEFT, INCARNATION, IS_VALIDATOR, KEY, PEER_ADDRESS, RULES, URL,
+    },
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -27,7 +29,7 @@ pub struct Announcement {
     /// The newest version of the rules that it can run.
     pub rules: u16,
     /// The highest number by which a folder of this server's has taken over from another. Earlier folders then stop voting.
-    pub takeover: Option<u64>,
+    pub incarnation: Option<u64>,
 }
 
 /// A row of `troth_servers`.
@@ -96,7 +98,7 @@ impl ServerRecord {
                 url: text(URL),
                 peer_address: text(PEER_ADDRESS),
                 rules: row::cell(cells, RULES).int()?.try_into().ok()?,
-                takeover: row::cell(cells, TAKEOVER).int().map(i64::cast_unsigned),
+                incarnation: row::cell(cells, INCARNATION).int().map(i64::cast_unsigned),
             },
             announced_at: row::cell(cells, ANNOUNCED_AT).int(),
             announcements_left: row::cell(cells, ANNOUNCEMENTS_LEFT).int()?,
@@ -115,7 +117,7 @@ impl ServerRecord {
             Cell::Int(self.announcement.rules.into()),
             self.announced_at.map_or(Cell::Null, Cell::Int),
             Cell::Int(self.announcements_left),
-            self.announcement.takeover.map_or(Cell::Null, |number| Cell::Int(number.cast_signed())),
+            self.announcement.incarnation.map_or(Cell::Null, |number| Cell::Int(number.cast_signed())),
         ]
     }
 

@@ -8,8 +8,8 @@ pub(crate) mod hedged_fetch;
 pub mod proposal_buffer;
 mod reindex;
 mod reply_budget;
+mod scan;
 pub(crate) mod section;
-mod survey;
 
 use commonware_codec::Encode;
 use commonware_consensus::{
@@ -49,7 +49,7 @@ use archives::LogLayout;
 use deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX};
 use fetch_timeout::time_fetches;
 use hedged_fetch::{HedgeWatch, hedge};
-use survey::{BLOCKS, CERTIFICATES};
+use scan::{BLOCKS, CERTIFICATES};
 
 /// The log delivers no further block while this many wait for the checkpointer, which acknowledges them after each save.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
@@ -73,23 +73,25 @@ impl Log {
     /// Opens the log, and starts to deliver final blocks to `follower`, from about where it last saved.
     pub async fn start(
         runtime: &Context<impl Engine, impl Machine>,
-        seat: &ConsensusContext,
+        consensus_context: &ConsensusContext,
         follower: Orderer,
         peers: impl Provider<PublicKey = PeerKey>,
         blocker: impl Blocker<PublicKey = PeerKey>,
         proposed: ProposalBuffer,
         missing: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) -> Result<(Self, Handle<()>), Error> {
-        let wal = Wal::open(runtime.child("wal"), small_files(seat), runtime.log_failure().clone()).await?;
-        Box::pin(reindex::reindex(&runtime.child("reindex"), &seat.log_layout())).await?;
+        let wal =
+            Wal::open(runtime.child("wal"), small_files(consensus_context), runtime.log_failure().clone()).await?;
+        Box::pin(reindex::reindex(&runtime.child("reindex"), &consensus_context.log_layout())).await?;
         // The archives are on the disk, but remove no file before the cursor that has passed it is durable.
         let logged = |name| runtime.child(name).behind(wal.clone());
         let unreadable = |cause: archive::Error| Error::DamagedLog(format!("the block log cannot be opened: {cause}"));
-        let config = archive(&seat.log_layout(), CERTIFICATES, Scheme::certificate_codec_config_unbounded());
+        let config =
+            archive(&consensus_context.log_layout(), CERTIFICATES, Scheme::certificate_codec_config_unbounded());
         let certificates = prunable::Archive::init(logged("certificates"), config).await.map_err(unreadable)?;
-        let config = archive(&seat.log_layout(), BLOCKS, seat.chain.clone());
+        let config = archive(&consensus_context.log_layout(), BLOCKS, consensus_context.chain.clone());
         let blocks = prunable::Archive::init(logged("blocks"), config).await.map_err(unreadable)?;
-        let chain = seat.chain.clone();
+        let chain = consensus_context.chain.clone();
         let runs_at_start: Arc<[_]> =
             blocks.ranges().map(|(first, last)| (chain.base.0 + first, chain.base.0 + last)).collect();
         // A file of blocks from another time can hold a whole block of another height. The log would loop for ever over a gap
@@ -101,18 +103,21 @@ impl Log {
             }
         }
         let config = marshal::Config {
-            provider: ConstantProvider::<_, Epoch>::new(seat.scheme.clone()),
-            epocher: seat.epochs.clone(),
-            start: seat.anchor.clone().map_or(marshal::Start::Genesis(seat.first_block.clone()), marshal::Start::Floor),
-            partition_prefix: seat.partition("marshal"),
+            provider: ConstantProvider::<_, Epoch>::new(consensus_context.scheme.clone()),
+            epocher: consensus_context.epochs.clone(),
+            start: consensus_context
+                .anchor
+                .clone()
+                .map_or(marshal::Start::Genesis(consensus_context.first_block.clone()), marshal::Start::Floor),
+            partition_prefix: consensus_context.partition("marshal"),
             mailbox_size: MAILBOX_SIZE,
             view_retention: VIEWS_KEPT,
             prunable_items_per_section: NZU64!(VIEWS_PER_SECTION),
-            page_cache: seat.pages.clone(),
+            page_cache: consensus_context.pages.clone(),
             replay_buffer: LARGE_BUFFER_BYTES,
             key_write_buffer: SMALL_BUFFER_BYTES,
             value_write_buffer: LARGE_BUFFER_BYTES,
-            block_codec_config: seat.chain.clone(),
+            block_codec_config: consensus_context.chain.clone(),
             max_repair: NZUsize!(32),
             max_pending_acks: UNACKNOWLEDGED_BLOCKS_MAX,
             strategy: Sequential,
@@ -121,23 +126,24 @@ impl Log {
         let (marshal, mailbox, _) = runtime.log_failure().catch_damage(Box::pin(init)).await;
 
         let config = resolver::p2p::Config {
-            public_key: seat.key.clone(),
+            public_key: consensus_context.key.clone(),
             peer_provider: peers,
             blocker,
             mailbox_size: MAILBOX_SIZE,
-            fetch_timeout: NZDuration!(millis(seat.timing.fetch_timeout_ms)),
+            fetch_timeout: NZDuration!(millis(consensus_context.timing.fetch_timeout_ms)),
             fetch_retry_delay: FETCH_RETRY,
             priority_requests: false,
             priority_responses: false,
         };
         let (to_peers, from_peers) = reply_budget::limit_replies(runtime.child("reply_budget"), missing);
-        let clock = runtime.child("hedge").dilated(seat.dilation.clone());
-        let (watch, hedge, from_peers) = hedge(clock, seat, proposed.clone(), from_peers);
+        let clock = runtime.child("hedge").dilated(consensus_context.dilation.clone());
+        let (watch, hedge, from_peers) = hedge(clock, consensus_context, proposed.clone(), from_peers);
         let hedging = hedge.run(mailbox.clone(), to_peers.clone());
         runtime.child("hedging").spawn(|_| hedging);
-        let (dilation, timeout) = (seat.dilation.follower(), millis(seat.timing.fetch_timeout_ms));
+        let (dilation, timeout) =
+            (consensus_context.dilation.follower(), millis(consensus_context.timing.fetch_timeout_ms));
         let clock = runtime.child("fetch_times");
-        let missing = time_fetches(clock, dilation.clone(), timeout, seat.faults, (to_peers, from_peers));
+        let missing = time_fetches(clock, dilation.clone(), timeout, consensus_context.faults, (to_peers, from_peers));
         let backfill = resolver::p2p::init(runtime.child("backfill").dilated(dilation), config, missing);
 
         let (follower, acknowledge) = Deliveries::new(follower);
@@ -220,16 +226,16 @@ impl Log {
 }
 
 /// The library chooses most of these names. If it changed one, those files would only go back to the disk.
-fn small_files(seat: &ConsensusContext) -> Partitions {
+fn small_files(consensus_context: &ConsensusContext) -> Partitions {
     let caches = ["notarizations", "finalizations"]
         .into_iter()
         .flat_map(|cache| ["key", "value", "metadata"].map(|part| format!("marshal-cache-cache-0-{cache}-{part}")));
-    let others = caches.chain(["marshal-application-metadata".into()]).map(|name| seat.partition(&name));
+    let others = caches.chain(["marshal-application-metadata".into()]).map(|name| consensus_context.partition(&name));
     let rotating = ["verified-value", "verified-key", "notarized-value", "notarized-key"]
-        .map(|name| seat.partition(&format!("marshal-cache-cache-0-{name}")));
+        .map(|name| consensus_context.partition(&format!("marshal-cache-cache-0-{name}")));
     Partitions {
-        own: seat.partition("votes-wal"),
-        votes: seat.partition(JOURNAL),
+        own: consensus_context.partition("votes-wal"),
+        votes: consensus_context.partition(JOURNAL),
         others: others.collect(),
         rotating: rotating.into(),
     }

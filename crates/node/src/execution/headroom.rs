@@ -13,7 +13,7 @@ use troth_trie::{Store, StoreError, Usage};
 
 use crate::{
     Limits,
-    metrics::{CROWN_BYTES, EXCESS_MEMORY_BYTES, LENT_BYTES, TAIL_BYTES},
+    metrics::{EXCESS_MEMORY_BYTES, INTERIOR_BYTES, LENT_BYTES, TAIL_BYTES},
 };
 
 /// While memory is short, each save evicts one part in so many. That share of the memory stays for the busiest tails.
@@ -44,7 +44,7 @@ pub fn open_database(store: Arc<dyn Store>, limits: &Limits) -> Result<(Database
     Ok((database, saved))
 }
 
-/// Call it before each save. Tails are the cheapest part to give up, so the crowns follow only when few tails are left.
+/// Call it before each save. Tails are the cheapest part to give up, so the interiors follow only when few tails are left.
 pub fn make_headroom(database: &Database, limits: &Limits) {
     let usage = database.usage();
     let limits = &Limits { lent_bytes: database.lent_bytes(), ..*limits };
@@ -59,7 +59,7 @@ pub fn make_headroom(database: &Database, limits: &Limits) {
     let least_bytes = limits.memory_bytes / EVICTED_PARTS;
     let limit = |bytes: u64, shrinks| if shrinks { (bytes - bytes / EVICTED_PARTS).max(least_bytes) } else { u64::MAX };
     database.limit_resident_bytes(limit(usage.resident_bytes, is_short));
-    database.limit_crown_bytes(limit(usage.fixed_bytes, is_short && usage.resident_bytes <= least_bytes));
+    database.limit_interior_bytes(limit(usage.fixed_bytes, is_short && usage.resident_bytes <= least_bytes));
 }
 
 fn excess_bytes(limits: &Limits) -> u64 {
@@ -93,7 +93,7 @@ fn hurry_allocator(excess_bytes: u64) {
 }
 
 fn report(usage: Usage, excess_bytes: u64, limits: &Limits) {
-    CROWN_BYTES.set(usage.fixed_bytes as i64);
+    INTERIOR_BYTES.set(usage.fixed_bytes as i64);
     TAIL_BYTES.set(usage.resident_bytes as i64);
     LENT_BYTES.set(limits.lent_bytes as i64);
     EXCESS_MEMORY_BYTES.set(excess_bytes as i64);
@@ -128,7 +128,8 @@ pub fn anonymous_bytes() -> Option<u64> {
 #[test]
 fn a_shortage_names_the_indexes_if_they_are_its_cause() {
     let limits = Limits { memory_bytes: 600 * MB, ..Limits::default() };
-    let of = |crowns, excess| shortage(Usage { fixed_bytes: crowns * MB, ..Usage::default() }, excess * MB, &limits);
+    let of =
+        |interiors, excess| shortage(Usage { fixed_bytes: interiors * MB, ..Usage::default() }, excess * MB, &limits);
     assert_eq!(of(200, 50), None);
     assert_eq!(of(200, 90).unwrap(), "it holds 90 MB more than it should");
     assert_eq!(of(250, 0).unwrap(), "250 MB of its indexes cannot go to the disk, and their share is 200 MB");

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 use troth_database::{Database, Executed, State, Transition};
-use troth_model::{Committee, EpochConfig, Founding, Header, Height, Rules, TransactionId};
+use troth_model::{Committee, EpochConfig, Genesis, Header, Height, Rules, TransactionId};
 
 use crate::{
     Error,
@@ -27,7 +27,7 @@ pub struct Outcome {
 
 impl Replica {
     /// `state` is the last one that `database` saved, and `header` is its header.
-    pub fn new(founding: &Founding, database: Database, header: Header, state: State) -> Result<Self, Error> {
+    pub fn new(founding: &Genesis, database: Database, header: Header, state: State) -> Result<Self, Error> {
         let next_epoch = state.epoch_config(header.epoch + 1)?;
         Ok(Self { database, header, state, founders: founding.committee.clone(), next_epoch })
     }

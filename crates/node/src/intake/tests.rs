@@ -1,7 +1,7 @@
 //! What can happen between the screening of a transaction and the end of its signature check.
 
 use troth_database::{Allowance, Database, MemoryBudget, StateBuilder};
-use troth_model::{Founding, Governance, SecretKey, Statement, Transaction};
+use troth_model::{Genesis, Governance, SecretKey, Statement, Transaction};
 use troth_trie::MemoryStore;
 
 use super::*;
@@ -33,7 +33,7 @@ impl Fixture {
         let (store, folder) = (Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
         let mut genesis = StateBuilder::new(store.clone(), catalogue.clone(), folder.path()).unwrap();
         genesis.add_key(0, member.public()).unwrap();
-        let founding = Founding { catalogue: catalogue.hash(), tries: genesis.finish().unwrap().tries(), ..founding() };
+        let founding = Genesis { catalogue: catalogue.hash(), tries: genesis.finish().unwrap().tries(), ..founding() };
         let (database, state) = Database::open(store, MemoryBudget::of_cache(1 << 24)).unwrap();
         let mempool = Mempool::new(1 << 20, usize::MAX);
         let (service, _) = Service::new(founding.id(), mempool, Feed::new(0), ProofCache::new(0));

@@ -124,7 +124,7 @@ mod tests {
         let keys = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
         let committee = Committee(keys.iter().map(SecretKey::public).collect());
         let founding =
-            troth_model::Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() };
+            troth_model::Genesis { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() };
         let mut exchange =
             NoteExchange::new(&Epoch::first(&founding), 0, &keys[0], Mempool::new(0, 0), BacklogNotes::default());
         let tell = |exchange: &mut NoteExchange, peer: usize, server: u16, key: usize, signers: &[Signer]| {

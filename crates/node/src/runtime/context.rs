@@ -88,9 +88,9 @@ pub trait Machine: Send + Sync + 'static {
     /// Raises that, in the record and then in its copy. It leaves the last vote as it is, and ends no doubt or bound.
     fn record_promise(&self, promise: Step) -> io::Result<()>;
 
-    /// Whether `committed` was this newcomer's own takeover, and it has drawn later ones only to end a suspicion. Those replace no
+    /// Whether `committed` was this newcomer's own incarnation, and it has drawn later ones only to end a suspicion. Those replace no
     /// other folder, so it does no harm if its row lacks them.
-    fn has_committed_takeover(&self, _committed: Option<u64>) -> bool {
+    fn has_committed_incarnation(&self, _committed: Option<u64>) -> bool {
         false
     }
 
@@ -102,11 +102,11 @@ pub trait Machine: Send + Sync + 'static {
         self.record_doubt()
     }
 
-    /// The view of the highest takeover that this folder has announced, or has doubted its record for.
-    fn known_takeover(&self) -> Option<u64>;
+    /// The view of the highest incarnation that this folder has announced, or has doubted its record for.
+    fn known_incarnation(&self) -> Option<u64>;
 
     /// Raises that, durably. It is kept with the record, so that it cannot come with a backup of another folder's data.
-    fn record_takeover(&self, view: u64) -> io::Result<()>;
+    fn record_incarnation(&self, view: u64) -> io::Result<()>;
 
     /// Whether this start has used up an operator's word. It is true for the first call at most.
     fn take_vouching(&self) -> bool {
@@ -225,12 +225,12 @@ impl<E: Engine, M: Machine> Context<E, M> {
         self.record(|| self.machine.begin_epoch_in_doubt())
     }
 
-    pub(crate) fn known_takeover(&self) -> Option<u64> {
-        self.machine.known_takeover()
+    pub(crate) fn known_incarnation(&self) -> Option<u64> {
+        self.machine.known_incarnation()
     }
 
-    pub(crate) fn record_takeover(&self, view: u64) -> bool {
-        self.known_takeover() >= Some(view) || self.record(|| self.machine.record_takeover(view))
+    pub(crate) fn record_incarnation(&self, view: u64) -> bool {
+        self.known_incarnation() >= Some(view) || self.record(|| self.machine.record_incarnation(view))
     }
 
     pub(crate) fn take_vouching(&self) -> bool {

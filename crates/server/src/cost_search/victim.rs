@@ -14,13 +14,13 @@ use std::{
 use tokio::{runtime::Runtime, sync::mpsc};
 use troth_database::{Database, MemoryBudget, State, StateBuilder};
 use troth_model::{
-    Committee, Founding, Freshness, Hash, Height, Nonce, Receipt, Request, SecretKey, Signature, SignedTransaction,
+    Committee, Freshness, Genesis, Hash, Height, Nonce, Receipt, Request, SecretKey, Signature, SignedTransaction,
     Submission, Timestamp, Transaction, Value, WIRE_VERSION, wire,
 };
 use troth_trie::MemoryStore;
 
 use super::{ALLOCATOR, Cost, Input, Target};
-use crate::{cpu_time, http, usage::Meter};
+use crate::{api, cpu_time, host::usage::Meter};
 use troth_node::{
     Head, Limits, Service, Timing,
     block::{Block, Chain, read_transactions},
@@ -47,7 +47,7 @@ pub struct Victim {
     service: Service,
     inbox: Inbox,
     address: SocketAddr,
-    threads: http::Threads,
+    threads: api::Threads,
     _runtime: Runtime,
     _folder: tempfile::TempDir,
 }
@@ -63,9 +63,9 @@ fn member() -> SecretKey {
     SecretKey::from_seed([7; 32])
 }
 
-pub fn founding() -> Founding {
+pub fn founding() -> Genesis {
     let committee = Committee(vec![SecretKey::from_seed([1; 32]).public()]);
-    Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() }
+    Genesis { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() }
 }
 
 impl Victim {
@@ -82,22 +82,22 @@ impl Victim {
             let row = [id.into(), (id % 100).into(), (id * 7919 % 10_007).into(), Value::Bytes(vec![b'a'; 40])];
             genesis.insert(table, row).unwrap();
         }
-        let founding = Founding { catalogue: catalogue.hash(), tries: genesis.finish().unwrap().tries(), ..founding() };
+        let founding = Genesis { catalogue: catalogue.hash(), tries: genesis.finish().unwrap().tries(), ..founding() };
         let (_, state) = Database::open(store, MemoryBudget::of_cache(256 << 20)).unwrap();
 
         let mempool = Mempool::new(Limits::default().pending_bytes, usize::MAX);
         let (service, inbox) = Service::new(founding.id(), mempool.clone(), Feed::new(0), ProofCache::new(0));
         service.publish(founding.header(), &[], state.clone());
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let listener = runtime.block_on(async { http::Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
+        let listener = runtime.block_on(async { api::Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
         let address = listener.address();
-        let threads = http::Threads::start(1, usize::MAX).unwrap();
+        let threads = api::Threads::start(1, usize::MAX).unwrap();
         let meter = Meter::start(runtime.handle(), folder.path());
         let timing = Timing { floor_wait_ms: 0, ..Timing::default() };
-        let roster = crate::roster::Roster::of_founding(&founding, &catalogue);
+        let roster = crate::membership::roster::Roster::of_founding(&founding, &catalogue);
         let endpoints =
-            http::Endpoints { service: service.clone(), roster, validator: None, timing, limits: Limits::default() };
-        http::serve(listener, threads.handles(), meter, endpoints);
+            api::Endpoints { service: service.clone(), roster, validator: None, timing, limits: Limits::default() };
+        api::serve(listener, threads.handles(), meter, endpoints);
         let chain = Chain::new(&founding).unwrap();
         Self { state, chain, mempool, service, inbox, address, threads, _runtime: runtime, _folder: folder }
     }
@@ -160,7 +160,7 @@ impl Victim {
                 tokio::task::yield_now().await;
             }
         };
-        block_on(self.threads.handles().desks[0].spawn(turns)).unwrap();
+        block_on(self.threads.handles().io_threads[0].spawn(turns)).unwrap();
     }
 
     /// The held memory is that of the message as it waits to be checked.

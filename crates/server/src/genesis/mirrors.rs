@@ -7,8 +7,8 @@ use troth_model::{Network, ServerAddress};
 use super::copy_tree;
 use crate::{
     Error,
-    address::Address,
     folder::{NETWORK, STATE, cannot, parse, write_network},
+    settings::address::Address,
 };
 
 /// Lists mirrors at these `HOST:PORT`s in the `network.json` of the draft of a network in `dir`, after its

@@ -6,9 +6,10 @@ use troth_model::{Network, SecretKey};
 use super::{Addresses, Draft, parse_addresses, settings};
 use crate::{
     Error,
-    roster::Roster,
+    membership::roster::Roster,
     settings::{Advertise, Folder, Settings},
-    tls, vote_record,
+    transport::tls,
+    vote_record,
 };
 
 /// Makes `dir` the folder of a candidate that has `key`. `network` must be up to date: see [`crate::updated_network`].

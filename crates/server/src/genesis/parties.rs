@@ -10,10 +10,15 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
+use troth_model::{Catalogue, Committee, Genesis, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
 
 use super::{Addresses, Draft, build_state, parse_addresses, settings};
-use crate::{Error, address::Address, folder, folder::cannot, settings::Folder, tls};
+use crate::{
+    Error,
+    folder::{self, cannot},
+    settings::{Folder, address::Address},
+    transport::tls,
+};
 use troth_node::{Error as NodeError, peer_keys};
 
 /// No block is dated before the founding, so a founding in the future would hold the chain up until then.
@@ -149,7 +154,7 @@ impl Parties {
 
     fn network(&self, time: Timestamp, tries: Hash) -> Network {
         let Agreement { catalogue, servers, tls_roots, .. } = &self.agreement;
-        let founding = Founding { time, committee: self.committee.clone(), catalogue: catalogue.hash(), tries };
+        let founding = Genesis { time, committee: self.committee.clone(), catalogue: catalogue.hash(), tries };
         let url = |(server, address): (&Validator, &Address)| ServerAddress {
             url: format!("{}://{address}", if server.has_tls { "https" } else { "http" }),
         };

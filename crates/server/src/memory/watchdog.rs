@@ -1,6 +1,6 @@
 //! Stops a server that is about to run out of memory, with a message. The system would kill it a moment later, with none.
 //!
-//! The shares cannot rule that out: some parts of the crowns never go to the disk, a recalled loan may not come back in full,
+//! The shares cannot rule that out: some parts of the interiors never go to the disk, a recalled loan may not come back in full,
 //! and the limit can be lowered, or shared with other programs, while the server runs.
 
 use std::{
@@ -12,7 +12,7 @@ use std::{
 use troth_node::execution::{anonymous_bytes, give_back_all};
 
 use super::{Allowed, DIVIDED_BYTES_MIN, HEADROOM_BYTES_MIN, reserve_bytes};
-use crate::{Error, roster::Roster};
+use crate::{Error, membership::roster::Roster};
 
 /// For what the kernel holds on the server's behalf, and what the server takes between two looks.
 const ROOM_BYTES_MIN: u64 = 64_000_000;

@@ -20,8 +20,8 @@ use std::{
 use crate::{
     Error,
     folder::{EXECUTED, KEY, PID, ROSTER, SETTINGS, SHORTCUT, SNAPSHOT, STATE, bad_file, cannot, parse},
-    state_sync::ExecutedRecord,
-    tls,
+    recovery::state_sync::ExecutedRecord,
+    transport::tls,
 };
 use troth_node::{Limits, Timing};
 use troth_trie::DiskStore;

@@ -7,7 +7,7 @@ use troth_database::Database;
 use troth_model::{Header, Height, PublicKey, Timestamp};
 use troth_verify::CertifiedHeader;
 
-use crate::state_sync::ExecutedRecord;
+use crate::{Error, host::blocking, recovery::state_sync::ExecutedRecord};
 use troth_node::{
     Error as NodeError, Limits, Service, Timing,
     block::Block,
@@ -17,8 +17,6 @@ use troth_node::{
     history::FinalBlock,
     settings::millis,
 };
-
-use crate::{Error, blocking};
 
 pub struct Follower {
     /// Their certifier has the proof of every epoch that a run reaches.
@@ -68,7 +66,7 @@ impl Follower {
 
     /// The certificate of `header`, if that begins the newest epoch, and this server is one of its validators.
     fn opening_certificate(&self, header: &Header) -> Option<Vec<u8>> {
-        let (key, trust) = (self.key?, self.upstreams.certifier().trust());
+        let (key, trust) = (self.key?, self.upstreams.signature_cache().trust());
         let proof = trust.proofs().last().filter(|proof| proof.header == *header)?;
         proof.next.committee.0.contains(&key).then(|| proof.certificate.clone())
     }
@@ -85,7 +83,7 @@ impl Follower {
         while self.opening_certificate(last.header()).is_none()
             && let Some(Run { blocks, last_header, newest, .. }) = runs.recv().await
         {
-            self.service.states.epochs.catch_up_with(&self.upstreams.certifier().trust());
+            self.service.states.epochs.catch_up_with(&self.upstreams.signature_cache().trust());
             for block in &blocks {
                 if let Err(fork) = self.check_for_fork(last, block) {
                     // What it has executed may be on no other disk.

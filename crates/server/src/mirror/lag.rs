@@ -44,7 +44,7 @@ pub async fn watch(upstreams: Upstreams, service: Service) {
         let catalogue = service.states.reached(Height(0)).await.state.catalogue().clone();
         sleep(ASK_EVERY).await;
         let Ok(own) = service.states.newest().map(|newest| newest.header.clone()) else { continue };
-        let trust = upstreams.servers.certifier().trust();
+        let trust = upstreams.servers.signature_cache().trust();
         let (epoch, faults) = (trust.epoch(), trust.committee().faults());
         let request =
             Request { epoch, ..Request::new(Height(0), catalogue.hash(), Header::query(own.height)) }.encode();
@@ -55,8 +55,8 @@ pub async fn watch(upstreams: Upstreams, service: Service) {
             };
             let body = upstreams.servers.send(call).await.ok()?.body;
             let reply = Reply::decode(&body).ok()?;
-            let certifier = upstreams.servers.certifier();
-            let certified = certifier.certify_reply(&reply).ok()?;
+            let signature_cache = upstreams.servers.signature_cache();
+            let certified = signature_cache.certify_reply(&reply).ok()?;
             let catalogue = troth_verify::catalogue_unless_known(&certified, reply.catalogue, &catalogue).ok()?;
             // A history that was given up has genuine certificates too, which may be of any height and date.
             let past = troth_verify::past_header(own.height, &certified, &catalogue, reply.proofs);

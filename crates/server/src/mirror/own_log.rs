@@ -11,9 +11,11 @@ use troth_verify::TrustAnchor;
 
 use crate::{
     Error,
-    block_log::{Archives, BlockLog},
     folder::LOG,
-    state_sync::KeptData,
+    recovery::{
+        block_log::{Archives, BlockLog},
+        state_sync::KeptData,
+    },
 };
 
 /// How many of its last blocks a validator that has left offers after a restart, which are those of about an hour.

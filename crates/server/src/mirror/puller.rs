@@ -130,7 +130,7 @@ impl Puller {
     /// Validators keep the logs of only their last two epochs, so waiting for an older block is in vain once most upstreams
     /// have lacked it for as long as it takes to ask them all. Liars are too few to bring that about.
     fn is_next_block_deleted(&self) -> bool {
-        let trust = self.upstreams.servers.certifier().trust();
+        let trust = self.upstreams.servers.signature_cache().trust();
         let last_deleted = trust.epoch().checked_sub(2).and_then(|epoch| trust.proof(epoch));
         let round = PATIENCE * self.overdue.len() as u32;
         last_deleted.is_some_and(|proof| self.height < proof.header.height)
@@ -164,7 +164,7 @@ impl Puller {
         self.free_at[server] = None;
         let (servers, from) = (self.upstreams.servers.clone(), self.height.next());
         let catalogue = self.catalogue.as_ref().unwrap_or(servers.catalogue()).clone();
-        let epoch = servers.certifier().trust().epoch();
+        let epoch = servers.signature_cache().trust().epoch();
         let target = format!("/v1/blocks?from={}&catalogue={}&epoch={epoch}", from.0, catalogue.hash());
         let call = Call::new(server, target, Vec::new());
         let (abort, registration) = AbortHandle::new_pair();
@@ -179,11 +179,11 @@ impl Puller {
     fn hear(&mut self, asked: Asked, reply: Result<Delivery, Fault>) -> Option<(Run, Bytes)> {
         let Asked { upstream, from, catalogue } = asked;
         self.race.end(upstream);
-        let (certifier, url) = (self.upstreams.servers.certifier(), self.upstreams.url(upstream));
+        let (signature_cache, url) = (self.upstreams.servers.signature_cache(), self.upstreams.url(upstream));
         let run = reply.and_then(|reply| {
-            let run = Run::check(from, &reply.body, &catalogue, certifier)?;
+            let run = Run::check(from, &reply.body, &catalogue, signature_cache)?;
             // Retired keys could vouch for any blocks.
-            let is_current = certifier.trust().is_current(run.newest.header());
+            let is_current = signature_cache.trust().is_current(run.newest.header());
             if is_current { Ok((run, reply.body)) } else { Err(Fault::Overtaken) }
         });
         let pause = match &run {

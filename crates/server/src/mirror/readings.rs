@@ -107,7 +107,7 @@ impl Relay {
         let reply = servers.send(Call::new(server, target.into(), root.0.into())).await.ok()?;
         let reading: TimeReading = wire::decode(&reply.body, 1 << 20, "time reading").ok()?;
         // A client would blame this mirror for passing on a false one.
-        let trust = servers.certifier().trust();
+        let trust = servers.signature_cache().trust();
         trust.check_leaf(root, &reading).ok()?;
         self.service.states.epochs.catch_up_with(&trust);
         (reading.path.len() <= path_max && (!is_strict || trust.is_strict(&reading))).then_some((server, reading))

@@ -10,7 +10,7 @@ use troth_model::{Header, Height};
 use troth_verify::CertifiedHeader;
 
 use super::{Puller, Upstreams};
-use crate::{blocking, state_sync::FrameFile};
+use crate::{host::blocking, recovery::state_sync::FrameFile};
 use troth_node::feed::Run;
 
 pub struct Spool {
@@ -46,7 +46,8 @@ impl Spool {
     pub async fn replay(mut self, mut header: Header, upstreams: &Upstreams, runs: &mpsc::Sender<Run>) -> Header {
         while let Ok(Some((from, reply))) = blocking::in_place(|| self.reader.read::<(Height, Vec<u8>)>())
             && from <= header.height.next()
-            && let Ok(mut run) = Run::check(from, &reply, upstreams.servers.catalogue(), upstreams.servers.certifier())
+            && let Ok(mut run) =
+                Run::check(from, &reply, upstreams.servers.catalogue(), upstreams.servers.signature_cache())
         {
             run.blocks.retain(|block| block.head().height > header.height);
             let Some(last) = run.last_header.clone().filter(|_| !run.blocks.is_empty()) else { continue };

@@ -11,7 +11,7 @@ use std::{
 use troth_client::{LightClient, Limits, Servers};
 use troth_model::{Header, Height, Network, Timestamp};
 
-use crate::{Error, roster::Roster, state_sync};
+use crate::{Error, membership::roster::Roster, recovery::state_sync};
 
 #[derive(Clone)]
 pub struct Upstreams {

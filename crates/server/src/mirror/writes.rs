@@ -15,7 +15,7 @@ use troth_client::{Fault, LightClient, Limits, Outcome, Servers, Sighting};
 use troth_model::{SignedTransaction, TransactionId};
 
 use super::{Upstreams, turns::Turns, upstreams::UpstreamSelector};
-use crate::sockets;
+use crate::host::sockets;
 use troth_node::{
     Service,
     mempool::{Mempool, TICK},

@@ -8,8 +8,11 @@ use troth_node::{Limits, Timing};
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/settings.md");
 /// What precedes this line is written by hand.
 const MARK: &str = "<!-- The rest is generated. To rewrite it, run the tests with TROTH_WRITE_SETTINGS=1. -->\n";
-const SOURCES: [&str; 3] =
-    [include_str!("../settings.rs"), include_str!("../tls/files.rs"), include_str!("../../../node/src/settings.rs")];
+const SOURCES: [&str; 3] = [
+    include_str!("../settings.rs"),
+    include_str!("../transport/tls/files.rs"),
+    include_str!("../../../node/src/settings.rs"),
+];
 
 /// Returns the fields of that struct which a file can set.
 fn fields_of(name: &str) -> Vec<Field> {

@@ -231,15 +231,15 @@ fn a_note_is_no_witness_for_a_folder_that_holds_it() {
 }
 
 #[test]
-fn a_known_takeover_outlasts_votes_and_the_data_and_is_no_ground_for_doubt() {
+fn a_known_incarnation_outlasts_votes_and_the_data_and_is_no_ground_for_doubt() {
     let root = founded();
     let dir = root.path().join("net/server");
     let mut voted = VoteRecordFolder::open(&dir, false).unwrap().0;
-    [7, 12].into_iter().for_each(|view| voted.record_takeover(view).unwrap());
+    [7, 12].into_iter().for_each(|view| voted.record_incarnation(view).unwrap());
     voted.record_doubt().and_then(|()| voted.record(vote(13))).unwrap();
     shell(&root, "rm -r net/server/data");
     assert_eq!(
-        (start(&root, &[]), VoteRecordFolder::read(&dir).unwrap().takeover()),
+        (start(&root, &[]), VoteRecordFolder::read(&dir).unwrap().incarnation()),
         (VoteRecord::Last(vote(13)), Some(12))
     );
 }
@@ -503,15 +503,15 @@ fn no_link_brings_back_a_token_that_a_start_has_used() {
 }
 
 #[test]
-fn a_word_becomes_a_takeover_before_it_is_used_up() {
+fn a_word_becomes_a_incarnation_before_it_is_used_up() {
     let root = founded();
     let dir = root.path().join("net/server");
     start(&root, &[1, 2]);
-    // A second word must not raise it, or the folder would take its copy's next takeover for its own.
-    for takeover in [2, 2] {
+    // A second word must not raise it, or the folder would take its copy's next incarnation for its own.
+    for incarnation in [2, 2] {
         VoteRecordFolder::read(&dir).unwrap().vouch(false).unwrap();
         assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
-        assert_eq!(VoteRecordFolder::read(&dir).unwrap().takeover(), Some(takeover));
+        assert_eq!(VoteRecordFolder::read(&dir).unwrap().incarnation(), Some(incarnation));
     }
 }
 
@@ -548,20 +548,20 @@ fn a_process_that_a_peer_has_told_of_a_copy_stays_replaced_through_a_state_sync(
     assert!(voted.has_later_start());
 }
 
-/// Its view would hide every takeover until the new chain had passed it.
+/// Its view would hide every incarnation until the new chain had passed it.
 #[test]
-fn a_takeover_is_not_known_in_another_network_or_history() {
+fn an_incarnation_is_not_known_in_another_network_or_history() {
     let root = founded_with_key();
     let dir = root.path().join("net/server");
-    VoteRecordFolder::read(&dir).unwrap().record_takeover(900).unwrap();
+    VoteRecordFolder::read(&dir).unwrap().record_incarnation(900).unwrap();
     root.reboot();
     give_key(&dir);
     let mut voted = VoteRecordFolder::read(&dir).unwrap();
-    assert_eq!(voted.takeover(), None);
-    voted.record_takeover(7).unwrap();
-    assert_eq!(VoteRecordFolder::read(&dir).unwrap().takeover(), Some(7));
+    assert_eq!(voted.incarnation(), None);
+    voted.record_incarnation(7).unwrap();
+    assert_eq!(VoteRecordFolder::read(&dir).unwrap().incarnation(), Some(7));
     voted.begin_second_history().unwrap();
-    assert_eq!(VoteRecordFolder::read(&dir).unwrap().takeover(), None);
+    assert_eq!(VoteRecordFolder::read(&dir).unwrap().incarnation(), None);
 }
 
 /// The server may not write to a file that root has made. Not even root can write to this one.
@@ -573,13 +573,13 @@ fn a_doubt_that_is_there_already_is_not_written_again() {
 }
 
 #[test]
-fn a_candidates_takeover_uses_up_an_operators_word() {
+fn a_candidates_incarnation_uses_up_an_operators_word() {
     let root = founded();
     let dir = root.path().join("net/server");
     VoteRecordFolder::read(&dir).unwrap().vouch(false).unwrap();
     let (mut voted, _) = VoteRecordFolder::open(&dir, false).unwrap();
-    let takeover = voted.prepare_for_admission(None).unwrap();
-    assert!(takeover > Some(0));
-    assert_eq!(voted.prepare_for_admission(takeover).unwrap(), takeover);
+    let incarnation = voted.prepare_for_admission(None).unwrap();
+    assert!(incarnation > Some(0));
+    assert_eq!(voted.prepare_for_admission(incarnation).unwrap(), incarnation);
     assert!(!voted.take_vouching());
 }

@@ -1,4 +1,4 @@
-//! The simulated vote record, as a process sees it. No story copies a candidate's folder, so a candidate draws no takeover.
+//! The simulated vote record, as a process sees it. No story copies a candidate's folder, so a candidate draws no incarnation.
 
 use parking_lot::Mutex;
 use std::{io, sync::Arc};
@@ -32,7 +32,7 @@ impl VoteFolder for SimulatedVoteFolder {
 
     fn prepare_for_admission(&mut self, _: Option<u64>) -> io::Result<Option<u64>> {
         self.is_candidate = true;
-        Ok(self.voted.lock().takeover)
+        Ok(self.voted.lock().incarnation)
     }
 
     fn clear_if_announced(&mut self, key: PublicKey, state: &State) -> io::Result<()> {

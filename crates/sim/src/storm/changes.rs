@@ -116,10 +116,10 @@ impl Storm<'_> {
         }
     }
 
-    /// Until the chain has a server's takeover, a new committee would find that server in doubt again.
-    pub(super) fn lacks_takeover_of(&self, server: usize) -> bool {
+    /// Until the chain has a server's incarnation, a new committee would find that server in doubt again.
+    pub(super) fn lacks_incarnation_of(&self, server: usize) -> bool {
         let committed =
-            || self.newest(server)?.state.server(&self.simulation.key(server).public()).ok()??.announcement.takeover;
-        self.changes.is_some() && committed() < self.simulation.machines[server].disk.voted.lock().takeover
+            || self.newest(server)?.state.server(&self.simulation.key(server).public()).ok()??.announcement.incarnation;
+        self.changes.is_some() && committed() < self.simulation.machines[server].disk.voted.lock().incarnation
     }
 }

@@ -335,8 +335,8 @@ fn a_folder_that_was_replaced_learns_that_from_the_chain_when_its_peers_no_longe
         let original = take_over(simulation).await;
         simulation.wait(3 * SECOND).await;
         let proposal = simulation.agree_on(1, &[4], &[0], None).await;
-        // No peer of the next epoch hears of the takeover.
-        simulation.meddle(Some(NetworkFault::NoTakeovers));
+        // No peer of the next epoch hears of the incarnation.
+        simulation.meddle(Some(NetworkFault::NoIncarnations));
         enact(simulation, 1, proposal).await;
         join(simulation, 4).await;
         assert_all_take_part(simulation, &[1, 2, 3, 4], 1).await;
@@ -356,12 +356,12 @@ fn a_folder_that_was_replaced_learns_that_from_the_chain_when_its_peers_no_longe
 }
 
 #[test]
-fn a_copy_whose_takeover_the_chain_lacks_begins_the_next_epoch_in_doubt() {
+fn a_copy_whose_incarnation_the_chain_lacks_begins_the_next_epoch_in_doubt() {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
         start_hosts(simulation, 0..4).await;
         let proposal = simulation.agree_on(1, &[4], &[], None).await;
         take_over(simulation).await;
-        // This uses up its turn, so its takeover must wait.
+        // This uses up its turn, so its incarnation must wait.
         simulation.announce(1, 3, Rules::NEWEST.version).await;
         enact(simulation, 1, proposal).await;
         simulation.service(3).states.epochs.ended(0).await;
@@ -375,11 +375,11 @@ fn a_copy_whose_takeover_the_chain_lacks_begins_the_next_epoch_in_doubt() {
 /// A known issue. Their earlier folders could enter the new epoch without hearing of them, so both begin it in doubt.
 #[test]
 #[should_panic(expected = "G4:")]
-fn two_copies_whose_takeovers_the_chain_lacks_do_not_halt_the_next_epoch() {
+fn two_copies_whose_incarnations_the_chain_lacks_do_not_halt_the_next_epoch() {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
         start_hosts(simulation, 0..4).await;
         let proposal = simulation.agree_on(0, &[4], &[1], None).await;
-        // This uses up their turns, so their takeovers must wait.
+        // This uses up their turns, so their incarnations must wait.
         for server in 2..4 {
             simulation.announce(0, server, Rules::NEWEST.version).await;
         }
@@ -394,7 +394,7 @@ fn two_copies_whose_takeovers_the_chain_lacks_do_not_halt_the_next_epoch() {
 
 /// An earlier folder would enter the epoch with the state that ended the last, and not with this snapshot.
 #[test]
-fn a_takeover_that_may_have_been_committed_after_the_boundary_does_not_count() {
+fn an_incarnation_that_may_have_been_committed_after_the_boundary_does_not_count() {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
         start_hosts(simulation, 0..4).await;
         let proposal = simulation.agree_on(1, &[4], &[], None).await;
@@ -438,7 +438,7 @@ fn a_paused_original_that_wakes_at_the_boundary_casts_no_vote_beside_its_copy() 
         }
         assert!(copy.status.restore().is_none());
 
-        // It crosses, and hears the whole chain, but nothing of the takeover.
+        // It crosses, and hears the whole chain, but nothing of the incarnation.
         simulation.route(|_, is_inquiry| !is_inquiry);
         simulation.wait(10 * SECOND).await;
         assert_eq!((simulation.epoch_of(3), simulation.recorded_view(3)), (1, originals_view));

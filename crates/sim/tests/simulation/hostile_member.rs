@@ -53,7 +53,7 @@ impl Member {
 
     fn write_or_announcement(&mut self) -> Statement {
         if self.random.random_ratio(1, 3) {
-            let announcement = Announcement { url: None, peer_address: None, rules: 2, takeover: None };
+            let announcement = Announcement { url: None, peer_address: None, rules: 2, incarnation: None };
             return Statement::Govern(Governance::Announce { announcement, last_at: None });
         }
         Statement::Insert { table: TableId(0), rows: vec![vec![Value::Bytes(vec![0; 70_000])]] }

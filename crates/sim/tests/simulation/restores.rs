@@ -215,7 +215,7 @@ pub fn nor_do_three_of_12_join_three_liars() {
     stage_a_fork(12, 3..6, 6..9, Way::LeftBehind);
 }
 
-/// The copy knew of its own takeover, and the old folder must not take that knowledge for its own.
+/// The copy knew of its own incarnation, and the old folder must not take that knowledge for its own.
 #[test]
 pub fn nor_does_one_that_is_given_a_backup_of_its_copys_data() {
     stage_a_fork(4, 1..2, 2..3, Way::LeftBehindWithNewerData);
@@ -231,7 +231,7 @@ pub fn nor_do_three_of_12_whose_copies_were_vouched_for() {
     stage_a_fork(12, 3..6, 6..9, Way::LeftBehindByAVouchedCopy);
 }
 
-/// The two words must not lead to the same takeover, or the old folder would take the copy's for its own.
+/// The two words must not lead to the same incarnation, or the old folder would take the copy's for its own.
 #[test]
 pub fn a_folder_that_was_vouched_for_before_its_copy_joins_no_liar_in_a_fork() {
     stage_a_fork(4, 1..2, 2..3, Way::LeftBehindWithAWord);
@@ -351,7 +351,7 @@ async fn replace_a_running_server(simulation: &mut Simulation) {
 }
 
 #[test]
-fn a_running_server_stops_voting_once_one_peer_shows_it_a_takeover() {
+fn a_running_server_stops_voting_once_one_peer_shows_it_a_incarnation() {
     Simulation::run_unstarted(71, 4, async |simulation| {
         replace_a_running_server(simulation).await;
         assert!(simulation.recorded_view(3).is_some());
@@ -371,7 +371,7 @@ fn a_running_server_stops_voting_once_one_peer_shows_it_a_takeover() {
     });
 }
 
-/// Server 2 passes the chain on to the original, and keeps the takeover from it.
+/// Server 2 passes the chain on to the original, and keeps the incarnation from it.
 #[test]
 fn a_running_server_that_hears_only_a_liar_stops_voting_too() {
     Simulation::run_unstarted(71, 4, async |simulation| {
@@ -396,7 +396,7 @@ fn a_liars_false_grants_do_not_extend_the_originals_lease() {
     });
 }
 
-/// The copy hears its peers once, and its takeover is then delayed while the original votes on.
+/// The copy hears its peers once, and its incarnation is then delayed while the original votes on.
 #[test]
 fn a_copy_sits_out_the_rounds_that_its_original_entered_while_it_announced() {
     Simulation::run_unstarted(73, 4, async |simulation| {
@@ -405,7 +405,7 @@ fn a_copy_sits_out_the_rounds_that_its_original_entered_while_it_announced() {
         }
         let start_copy = simulation.start_before_a_copy(3).await;
         commit(simulation, 0, 1).await;
-        simulation.meddle(Some(NetworkFault::NoTakeovers));
+        simulation.meddle(Some(NetworkFault::NoIncarnations));
         simulation.route(|_, is_inquiry| !is_inquiry);
         let copy = start_copy(simulation, Disk::in_doubt);
         simulation.wait(SECOND).await;
@@ -455,7 +455,7 @@ fn a_paused_original_enters_no_round_of_a_copy_that_was_vouched_for() {
     });
 }
 
-/// With a server dead it cannot hear enough peers that vote. The takeover that put it in doubt must not do so again.
+/// With a server dead it cannot hear enough peers that vote. The incarnation that put it in doubt must not do so again.
 #[test]
 pub fn a_folder_that_was_left_behind_waits_after_a_power_loss_on_all_until_it_is_vouched_for() {
     Simulation::run(68, 4, async |simulation| {

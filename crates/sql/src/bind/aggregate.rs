@@ -32,8 +32,8 @@ impl Binder<'_> {
     pub(super) fn aggregate_slot(&mut self, call: &Call, span: Span) -> Checked<Typed> {
         // Taking the list forbids an aggregate within the argument.
         let Some(mut aggregates) = self.aggregates.take() else {
-            let mend = "use it in a select list, HAVING, ORDER BY or FOR EACH (...) CHECK, and not inside another";
-            return Err(span.mistake("an aggregate cannot be used here", mend).of(ErrorKind::Grouping));
+            let hint = "use it in a select list, HAVING, ORDER BY or FOR EACH (...) CHECK, and not inside another";
+            return Err(span.mistake("an aggregate cannot be used here", hint).of(ErrorKind::Grouping));
         };
         let first = self.width();
         let typed =

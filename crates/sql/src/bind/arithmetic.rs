@@ -92,8 +92,8 @@ impl Binder<'_> {
 }
 
 fn not_defined(left: &Kind, right: &Kind, span: Span) -> crate::error::Mistake {
-    let mend = "use two numbers, or move a time by an interval, as in at + n * INTERVAL '1 day'";
-    span.mistake(format!("this arithmetic is not defined for {left} and {right}"), mend).of(ErrorKind::UnknownOperator)
+    let hint = "use two numbers, or move a time by an interval, as in at + n * INTERVAL '1 day'";
+    span.mistake(format!("this arithmetic is not defined for {left} and {right}"), hint).of(ErrorKind::UnknownOperator)
 }
 
 fn combined(operator: Operator, (left, left_kind): Typed, (right, right_kind): Typed, span: Span) -> Checked<Typed> {

@@ -76,10 +76,10 @@ impl<'a> Binder<'a> {
                     Figure { condition: Condition::TRUE, measure: Some(Measure::Min(ColumnId(slot as u8))) }
                 }
                 None => {
-                    let mend = "give the whole primary key in WHERE, or use count, sum, min or max";
+                    let hint = "give the whole primary key in WHERE, or use count, sum, min or max";
                     return Err(value
                         .span
-                        .mistake("this may be the value of more than one row", mend)
+                        .mistake("this may be the value of more than one row", hint)
                         .of(ErrorKind::Unsupported));
                 }
             };
@@ -109,8 +109,8 @@ impl<'a> Binder<'a> {
         'a: 's,
     {
         let Some(Subqueries { catalogue, .. }) = self.subqueries else {
-            let mend = "ask it in a query first, and give its result as a parameter";
-            return Err(select.span.mistake("a subquery cannot be used here", mend).of(ErrorKind::Unsupported));
+            let hint = "ask it in a query first, and give its result as a parameter";
+            return Err(select.span.mistake("a subquery cannot be used here", hint).of(ErrorKind::Unsupported));
         };
         let Select {
             with,
@@ -169,8 +169,8 @@ impl<'a> Binder<'a> {
     fn figure_at(&self, slot: usize, span: Span) -> Checked<Option<Figure>> {
         let figure = self.aggregate_at(slot).map(|aggregate| {
             figure(aggregate, &Lowering(0..self.width()), self.dialect).ok_or_else(|| {
-                let mend = "use count(*), or count, sum, min or max of a plain column, and choose rows with FILTER";
-                span.mistake("servers cannot work this aggregate out", mend).of(ErrorKind::Unsupported)
+                let hint = "use count(*), or count, sum, min or max of a plain column, and choose rows with FILTER";
+                span.mistake("servers cannot work this aggregate out", hint).of(ErrorKind::Unsupported)
             })
         });
         figure.transpose()
@@ -229,9 +229,9 @@ fn claims<F: Clone + PartialEq>(
             let mut lowered = Lowering(0..FIGURES_MAX).expression(side);
             lowered.iter_mut().filter(|_| dialect >= Dialect::V4).for_each(periods::unclamp);
             lowered.filter(is_decodable).ok_or_else(|| {
-                let mend = "compare counts, sums, extremes and constants, with arithmetic that divides no sum, and join the comparisons \
+                let hint = "compare counts, sums, extremes and constants, with arithmetic that divides no sum, and join the comparisons \
                             by AND";
-                span.mistake("servers cannot check this", mend).of(ErrorKind::Unsupported)
+                span.mistake("servers cannot check this", hint).of(ErrorKind::Unsupported)
             })
         };
         let (left, right) = (lower(&mut sides[0])?, lower(&mut sides[1])?);

@@ -180,8 +180,8 @@ fn signature(name: &str, kinds: &[Option<&Kind>], span: Span) -> Checked<&'stati
 
 #[inline(never)]
 pub fn unknown(name: &str, span: Span) -> Mistake {
-    let mend = "check its name and the types of its arguments against the list of functions in docs/queries.md";
-    span.mistake(format!("there is no function `{name}` that takes this"), mend).of(ErrorKind::UnknownFunction)
+    let hint = "check its name and the types of its arguments against the list of functions in docs/queries.md";
+    span.mistake(format!("there is no function `{name}` that takes this"), hint).of(ErrorKind::UnknownFunction)
 }
 
 /// `extract(year FROM at) = 2026` as a comparison of times, which summaries prune by.

@@ -42,8 +42,8 @@ impl Binder<'_> {
             _ => {
                 let problem =
                     format!("there is no function `{function}` here, because validators work it out as they write");
-                let mend = "use it as a whole DEFAULT or inserted value, or give a parameter; SET and CHECK can also compute with the time";
-                Err(span.mistake(problem, mend).of(ErrorKind::UnknownFunction))
+                let hint = "use it as a whole DEFAULT or inserted value, or give a parameter; SET and CHECK can also compute with the time";
+                Err(span.mistake(problem, hint).of(ErrorKind::UnknownFunction))
             }
         }
     }

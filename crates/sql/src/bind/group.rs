@@ -24,8 +24,8 @@ impl Binder<'_> {
             return Ok(());
         }
         let ungrouped = |column: &str| {
-            let mend = "add it to GROUP BY, or put it inside an aggregate such as min()";
-            Err(span.mistake(format!("`{column}` has no single value in a group"), mend).of(ErrorKind::Grouping))
+            let hint = "add it to GROUP BY, or put it inside an aggregate such as min()";
+            Err(span.mistake(format!("`{column}` has no single value in a group"), hint).of(ErrorKind::Grouping))
         };
         let Some(named) = self.tables.iter().find(|named| named.slots.contains(slot)) else {
             return ungrouped(self.nesting.as_ref().map_or("", |nesting| nesting.name_of(*slot)));

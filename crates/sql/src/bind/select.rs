@@ -74,8 +74,8 @@ impl<'a> Binder<'a> {
             return Ok(None);
         }
         if !pushdown::fits_in_request(&plan) {
-            let mend = "use IN for a list of values, or ask in several queries";
-            return Err(select.span.mistake("the conditions are too long to send", mend).of(ErrorKind::TooComplex));
+            let hint = "use IN for a list of values, or ask in several queries";
+            return Err(select.span.mistake("the conditions are too long to send", hint).of(ErrorKind::TooComplex));
         }
         Ok(Some(plan).filter(|plan| self.dialect == crate::Dialect::V1 || !pushdown::rereads_tables(plan, catalogue)))
     }
@@ -99,8 +99,8 @@ impl<'a> Binder<'a> {
             Some(Value::Null) => Ok(None),
             Some(Value::Int(n @ 0..)) => Ok(Some(n.unsigned_abs())),
             _ => {
-                let mend = "write a whole number of 0 or more that fits in 64 bits";
-                Err(expr.span.mistake("this is not a count", mend).of(ErrorKind::InvalidArgument))
+                let hint = "write a whole number of 0 or more that fits in 64 bits";
+                Err(expr.span.mistake("this is not a count", hint).of(ErrorKind::InvalidArgument))
             }
         }
     }
@@ -300,9 +300,9 @@ pub fn output_named(expr: &Expr, plan: &Plan) -> Checked<Option<usize>> {
     match &expr.form {
         Form::Integer(number) => {
             let output = usize::try_from(*number).ok().and_then(|number| number.checked_sub(1));
-            let mend = || format!("count from 1 to {}", plan.outputs.len());
+            let hint = || format!("count from 1 to {}", plan.outputs.len());
             output.filter(|output| *output < plan.outputs.len()).map(Some).ok_or_else(|| {
-                expr.span.mistake(format!("there is no column {number}"), mend()).of(ErrorKind::InvalidColumnReference)
+                expr.span.mistake(format!("there is no column {number}"), hint()).of(ErrorKind::InvalidColumnReference)
             })
         }
         Form::Null | Form::Boolean(_) | Form::Decimal(_) | Form::Text(_) => Err(expr

@@ -110,10 +110,10 @@ impl Binder<'_> {
         };
         let pattern = String::from_utf8_lossy(&pattern).into_owned();
         let Some(size) = regex::size(&pattern) else {
-            let mend = r"use letters, . [a-z] \d \s \w ( | ) ^ $ and the repetitions * + ? {m,n}, and keep it short";
+            let hint = r"use letters, . [a-z] \d \s \w ( | ) ^ $ and the repetitions * + ? {m,n}, and keep it short";
             return Err(written
                 .span
-                .mistake("Troth does not take this regular expression", mend)
+                .mistake("Troth does not take this regular expression", hint)
                 .of(ErrorKind::Unsupported));
         };
         self.charge(size, written.span)?;

@@ -41,8 +41,8 @@ impl Binder<'_> {
     /// An expression in a place that cannot give it a type.
     pub fn typed(&mut self, expr: &Expr) -> Checked<Typed> {
         if !self.has_own_type(expr) {
-            let mend = "give it one with a cast, such as ::bigint";
-            return Err(expr.span.mistake("the type of this is not known", mend).of(ErrorKind::TypeMismatch));
+            let hint = "give it one with a cast, such as ::bigint";
+            return Err(expr.span.mistake("the type of this is not known", hint).of(ErrorKind::TypeMismatch));
         }
         self.value(expr, &Kind::TEXT)
     }
@@ -326,10 +326,10 @@ fn refuse_period_number(time: &Formula, number: &Formula, span: Span) -> Checked
 }
 
 pub fn mismatch(span: Span, found: &Kind, wanted: &Kind) -> Mistake {
-    let mend = match wanted {
+    let hint = match wanted {
         Kind::Of(Type::Boolean) => "write a condition, true or false",
         Kind::Of(Type::Text { .. } | Type::Enum { .. }) => "write text, in single quotes",
         _ => "use a value or a column of that type",
     };
-    span.mistake(format!("this is of type {found}, where {wanted} is needed"), mend).of(ErrorKind::TypeMismatch)
+    span.mistake(format!("this is of type {found}, where {wanted} is needed"), hint).of(ErrorKind::TypeMismatch)
 }

@@ -178,12 +178,12 @@ impl<'a> Binder<'a> {
             return Err(span.mistake(format!("`{name}` may not be NULL"), "give it a value").of(ErrorKind::NotNull));
         }
         converted(constant, kind).filter(|value| kind.admits(value.cell())).ok_or_else(|| {
-            let mend = match misfit(kind) {
+            let hint = match misfit(kind) {
                 ErrorKind::TextTooLong => "shorten it",
                 ErrorKind::TimeOutOfRange => "write a time between the years 1 and 9998",
                 _ => &*format!("write {}", kind.spelling()),
             };
-            span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend).of(misfit(kind))
+            span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), hint).of(misfit(kind))
         })
     }
 }

@@ -21,8 +21,8 @@ impl Binder<'_> {
 
     pub(super) fn refuse_outside_utc(&self, depends_on_zone: bool, span: Span) -> Checked<()> {
         if depends_on_zone && self.zone == Zone::Other {
-            let mend = "give each time with its offset, or SET TIME ZONE 'UTC'";
-            return Err(span.mistake("this depends on the session's time zone", mend).of(ErrorKind::Unsupported));
+            let hint = "give each time with its offset, or SET TIME ZONE 'UTC'";
+            return Err(span.mistake("this depends on the session's time zone", hint).of(ErrorKind::Unsupported));
         }
         Ok(())
     }

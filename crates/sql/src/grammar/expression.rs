@@ -226,7 +226,7 @@ fn cast(input: &mut Input) -> Parsed<Expr> {
 
 pub fn atom(input: &mut Input) -> Parsed<Form> {
     let token = next(input);
-    let wrong = |what: &str, mend: &str| token.span.mistake(format!("{} is not {what}", excerpt(token.text)), mend);
+    let wrong = |what: &str, hint: &str| token.span.mistake(format!("{} is not {what}", excerpt(token.text)), hint);
     let literal = match token.kind {
         Kind::Text => Form::Text(token.unquoted()),
         Kind::Escaped => Form::Text(

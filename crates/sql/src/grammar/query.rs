@@ -72,8 +72,8 @@ fn unusual_query(input: &mut Input) -> Parsed<Select> {
         || (is_paged && is_at(input, &CONTINUATIONS[3..7]))
         || (!select.order_by.is_empty() && *next(input) == "order")
     {
-        let mend = "write SELECT * FROM (...) AS a around the inner query";
-        return Err(start.mistake("the query in brackets has such a clause already", mend).into());
+        let hint = "write SELECT * FROM (...) AS a around the inner query";
+        return Err(start.mistake("the query in brackets has such a clause already", hint).into());
     }
     select.with.extend(with);
     order_and_page(input, &mut select)?;

@@ -129,12 +129,12 @@ impl Schema {
         };
         if let Some(constraint) = written.constraints.iter().find(|constraint| !is_allowed(constraint)) {
             let problem = "an added column is NULL in every row, and can have neither a default nor NOT NULL";
-            let mend = if is_old_table {
+            let hint = if is_old_table {
                 "fill it first, and then propose SET NOT NULL"
             } else {
                 "declare it in CREATE TABLE"
             };
-            return Err(constraint.span.mistake(problem, mend).of(ErrorKind::Unsupported));
+            return Err(constraint.span.mistake(problem, hint).of(ErrorKind::Unsupported));
         }
         let column = Column::optional(&name.text, self.find_type(&written.column.of_type)?);
         let mut table = table.clone();

@@ -17,8 +17,8 @@ impl Schema {
         self.add_new_columns(&mut table, constraints)?;
         for constraint in constraints {
             if let Rule::PrimaryKey { .. } = constraint.rule {
-                let mend = "declare it once, in the file that creates the table";
-                return Err(constraint.span.mistake("a table has one primary key", mend));
+                let hint = "declare it once, in the file that creates the table";
+                return Err(constraint.span.mistake("a table has one primary key", hint));
             }
             self.constrain(id, &mut table, constraint)?;
         }
@@ -151,8 +151,8 @@ fn foreign_key(
 ) -> Checked<RuleKind> {
     let parent_columns = references.map_or(Ok(parent.primary_key.clone()), |names| find_columns(parent, names))?;
     if !parent.is_unique_by(&parent_columns) {
-        let mend = format!("include the primary key of {}, or columns that are UNIQUE there", parent.name);
-        return Err(span.mistake("these columns may name more than one row", mend));
+        let hint = format!("include the primary key of {}, or columns that are UNIQUE there", parent.name);
+        return Err(span.mistake("these columns may name more than one row", hint));
     }
     let are_alike = |(own, theirs): (&ColumnId, &ColumnId)| {
         table.columns[own.index()].kind.can_refer_to(&parent.columns[theirs.index()].kind)

@@ -74,9 +74,9 @@ fn term(written: &Expr, table: &Table) -> Checked<Term> {
             other => columns.cell(&other).map(Term::Column),
         },
     };
-    let mend =
+    let hint =
         "use a column, lower(text), month(time) or another period, magnitude(number), or interleave of two of those";
-    term.ok_or_else(|| written.span.mistake("an index cannot be ordered by this", mend))
+    term.ok_or_else(|| written.span.mistake("an index cannot be ordered by this", hint))
 }
 
 fn called(written: &Expr) -> Option<(&str, &[Expr])> {

@@ -18,7 +18,7 @@ pub fn column_type(written: &TypeName, rules: &Rules) -> Checked<Type> {
 }
 
 pub fn built_in_type(TypeName { name, is_bare, modifiers }: &TypeName) -> Checked<Type> {
-    let mend = match (name.text.as_str(), &modifiers[..]) {
+    let hint = match (name.text.as_str(), &modifiers[..]) {
         _ if !is_bare => "write a built-in type without quotes or a schema",
         ("bigint" | "int8", []) => return Ok(Type::Integer),
         ("integer" | "int" | "int4", []) => return Ok(Type::Integer32),
@@ -52,7 +52,7 @@ pub fn built_in_type(TypeName { name, is_bare, modifiers }: &TypeName) -> Checke
              enumeration declared before"
         }
     };
-    Err(name.span.mistake(format!("the type `{}` cannot be used here", name.text), mend).of(ErrorKind::Unsupported))
+    Err(name.span.mistake(format!("the type `{}` cannot be used here", name.text), hint).of(ErrorKind::Unsupported))
 }
 
 /// The type of a column that is declared SERIAL or the like.

@@ -4,8 +4,8 @@ use super::TestChain;
 use crate::wasm_twin::{self, WasmClient};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use troth_client::{
-    Accepted, Action, Call, Certifier, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PagedQuery, Question,
-    RequestTask, Session, Step, TrustedState,
+    Accepted, Action, Call, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PagedQuery, Question,
+    RequestTask, Session, SignatureCache, Step, TrustedState,
 };
 use troth_model::{Datum, Request, Timestamp};
 use troth_verify::Verified;
@@ -18,7 +18,7 @@ pub struct TestClient {
     pub time: Timestamp,
     /// Those of its latest request.
     pub requests: Vec<Request>,
-    certifier: Arc<Certifier>,
+    signature_cache: Arc<SignatureCache>,
     timeout: Duration,
     twin: Option<WasmClient>,
 }
@@ -28,16 +28,16 @@ impl TestClient {
 
     /// A new phone at the time of the newest header, with its clocks right. It knows the addresses of `servers` servers.
     pub fn new(test_chain: &TestChain, servers: usize, limits: Limits) -> Self {
-        let certifier = Arc::new(Certifier::new(&test_chain.network).expect("the network is sound"));
+        let signature_cache = Arc::new(SignatureCache::new(&test_chain.network).expect("the network is sound"));
         let (seed, time) = (rand::random(), test_chain.header().time);
-        let client = Client::new(certifier.clone(), servers, limits, seed);
+        let client = Client::new(signature_cache.clone(), servers, limits, seed);
         let twin = WasmClient::new(&test_chain.network, servers, limits, seed);
         Self {
             client,
             now: Now { wall: time, steady: Duration::ZERO },
             time,
             requests: Vec::new(),
-            certifier,
+            signature_cache,
             timeout: limits.timeout,
             twin,
         }
@@ -51,11 +51,11 @@ impl TestClient {
 
     /// What it would have on disk.
     pub fn stored(&self) -> Vec<u8> {
-        self.client.memory().encode(&self.certifier)
+        self.client.memory().encode(&self.signature_cache)
     }
 
     pub fn recall(&mut self, stored: &[u8]) {
-        self.client.recall(TrustedState::decode(stored, &self.certifier).expect("it was stored by a phone"));
+        self.client.recall(TrustedState::decode(stored, &self.signature_cache).expect("it was stored by a phone"));
     }
 
     pub fn wait(&mut self, time: Duration) {

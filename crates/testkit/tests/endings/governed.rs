@@ -145,7 +145,7 @@ impl History {
         self.propose("unknown_server", change(&[], &[newcomer], None));
         self.propose("too_many_dropped", change(&[], &validators[..4], None));
         self.propose("older_rules", change(&[], &[], Some(1)));
-        let announcement = Announcement { url: None, peer_address: None, rules: 2, takeover: None };
+        let announcement = Announcement { url: None, peer_address: None, rules: 2, incarnation: None };
         self.govern("not_server_key", Governance::Announce { announcement, last_at: None });
 
         let unready = self.approved(change(&[newcomer], &[], None));

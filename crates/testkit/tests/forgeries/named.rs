@@ -2,7 +2,7 @@
 
 use crate::*;
 use troth_model::{
-    Committee, Cursor, Founding, Hash, Header, Height, Malformed, Moment, Network, Order, PublicKey, Receipt, Reply,
+    Committee, Cursor, Genesis, Hash, Header, Height, Malformed, Moment, Network, Order, PublicKey, Receipt, Reply,
     Sort, Timestamp, TransactionId, Value, proof::PieceHead, row, seal, system::receipts, wire,
 };
 use troth_testkit::{
@@ -358,7 +358,7 @@ fn no_17_a_wrong_epoch_chain_or_vote_a_stranger_and_a_key_that_anyone_can_sign_f
 
     let keys = &TEST_CHAIN.network.founding.committee.0;
     for committee in [vec![], vec![keys[0]; 2], vec![keys[1], keys[0]], vec![PublicKey([0; 32]), keys[0]]] {
-        let founding = Founding { committee: Committee(committee), ..TEST_CHAIN.network.founding.clone() };
+        let founding = Genesis { committee: Committee(committee), ..TEST_CHAIN.network.founding.clone() };
         assert!(Verifier::new(&Network { id: founding.id(), founding, ..TEST_CHAIN.network.clone() }).is_err());
     }
 }
@@ -422,7 +422,7 @@ fn only_the_founding_or_a_certified_header_can_tell_a_client_to_update() {
 
     let damaged = Network { catalogue: future.clone(), ..TEST_CHAIN.network.clone() };
     assert!(matches!(Verifier::new(&damaged), Err(Rejection::BadNetwork(_))));
-    let founding = Founding { catalogue: hash, ..damaged.founding.clone() };
+    let founding = Genesis { catalogue: hash, ..damaged.founding.clone() };
     assert_eq!(Verifier::new(&Network { id: founding.id(), founding, ..damaged }).err(), Some(unknown.clone()));
 
     let tries = TEST_CHAIN.state().tries();

@@ -38,7 +38,7 @@ fn steps_do_not_depend_on_a_validators_past() {
         assert_eq!((restarted.state.root(), restarted.work), (network.chain.header().state, steady.work));
         database.finalize(&restarted.state, network.chain.header());
         database.limit_resident_bytes(0);
-        database.limit_crown_bytes(0);
+        database.limit_interior_bytes(0);
         database.save().unwrap();
         store.sync().unwrap();
         if round % 3 == 2 {

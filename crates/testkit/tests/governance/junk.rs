@@ -74,7 +74,7 @@ fn a_revoked_key_becomes_a_candidates_again() {
 #[test]
 fn an_announcement_becomes_a_members_and_takes_its_allowance() {
     let (mut network, candidate) = Network::with_candidate();
-    let announcement = Announcement { url: None, peer_address: None, rules: 2, takeover: None };
+    let announcement = Announcement { url: None, peer_address: None, rules: 2, incarnation: None };
     let announce = Statement::Govern(Governance::Announce { announcement, last_at: None });
     let block = [network.admissible(&candidate, announce), network.admissible(&key(1), padding())];
     assert_eq!(network.run(1, &network.grant(1, &candidate)), COMMITTED);

@@ -8,7 +8,7 @@ use troth_testkit::{TestChain, TestClient};
 
 pub fn at(host: &str) -> Announcement {
     let (url, peer_address) = (Some(format!("https://{host}")), Some(format!("{host}:7100")));
-    Announcement { url, peer_address, rules: Rules::NEWEST.version, takeover: None }
+    Announcement { url, peer_address, rules: Rules::NEWEST.version, incarnation: None }
 }
 
 fn replacement(old: &SecretKey, new: &SecretKey) -> String {
@@ -133,11 +133,11 @@ fn the_longest_announcement_fits() {
     let mut network = Network::new();
     let address = |start: &str| Some(format!("{start:a<0$}", Announcement::ADDRESS_BYTES_MAX));
     let longest =
-        Announcement { url: address("http://"), peer_address: address(""), rules: 2, takeover: Some(u64::MAX) };
+        Announcement { url: address("http://"), peer_address: address(""), rules: 2, incarnation: Some(u64::MAX) };
     let server = network.validator(0);
     network.announce(&server, longest.clone()).unwrap();
     network.wait(Announcement::INTERVAL_MIN);
-    network.announce(&server, Announcement { takeover: Some(7), ..longest.clone() }).unwrap();
+    network.announce(&server, Announcement { incarnation: Some(7), ..longest.clone() }).unwrap();
     let stored = network.chain.state().server(&server.public()).unwrap().unwrap();
     assert_eq!(stored.announcement, longest, "a takeover never falls");
 }

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 use troth_client::{
-    Call, Certifier, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient,
+    Call, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient, SignatureCache,
 };
 use troth_database::Budget;
 use troth_model::{Datum, Freshness, Height, Query, Request, TableId, Timestamp, Value};
@@ -170,8 +170,8 @@ impl Network {
             panic!("{sql}")
         };
         let network = Rc::new(self);
-        let certifier = Arc::new(Certifier::new(&network.ledger.borrow().network).unwrap());
-        let phone = LightClientOn::on(Link(network.clone()), certifier, servers, network.limits);
+        let signature_cache = Arc::new(SignatureCache::new(&network.ledger.borrow().network).unwrap());
+        let phone = LightClientOn::on(Link(network.clone()), signature_cache, servers, network.limits);
         phone.prefer(0);
 
         let state = &network.state;

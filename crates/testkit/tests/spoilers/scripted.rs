@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 use troth_client::{
-    Call, Certifier, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient,
+    Call, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient, SignatureCache,
 };
 use troth_model::{Request, Timestamp};
 use troth_sql::{Command, Plan};
@@ -106,7 +106,7 @@ impl<'a> Stage<'a> {
     pub fn phone(self: &Rc<Self>, test_chain: &TestChain, servers: usize, limits: Limits) -> LightClientOn<Link<'a>> {
         let phone = LightClientOn::on(
             Link(self.clone()),
-            Arc::new(Certifier::new(&test_chain.network).unwrap()),
+            Arc::new(SignatureCache::new(&test_chain.network).unwrap()),
             servers,
             limits,
         );

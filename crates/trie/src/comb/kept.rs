@@ -4,7 +4,7 @@
 //! here. A writer can also put a comb around another member's parent row, so that must not be paid for by every child row.
 
 use super::{Comb, Links};
-use crate::{StoreError, crown::NodeId, storage::Access};
+use crate::{StoreError, interior::NodeId, storage::Access};
 use foldhash::HashMap;
 use std::sync::Arc;
 

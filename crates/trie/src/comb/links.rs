@@ -8,7 +8,7 @@
 use super::Comb;
 use crate::{
     Shape, StoreError, bits,
-    crown::Label,
+    interior::Label,
     segment::{BaseFacts, Bundle, Contents, Image, ImageBytes, Segment, SegmentBody, Tail},
     shape::Children,
     storage::Access,

@@ -3,7 +3,7 @@
 use super::{COMB_WEIGHT, Comb, LINKS_MIN, Links, Spine, SpineFacts, links::write_side};
 use crate::{
     StoreError,
-    crown::Tree,
+    interior::Tree,
     rule::BYTES_PER_WEIGHT,
     segment::{BaseFacts, Contents, Image, ImageBytes, Segment, SegmentBody, Tail},
     storage::Access,

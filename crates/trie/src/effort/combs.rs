@@ -6,7 +6,7 @@
 use super::{Effort, Forecast};
 use crate::{
     comb::{COMB_WEIGHT, Comb, LINKS_MIN},
-    crown::Tree,
+    interior::Tree,
     rule::SEGMENT_WEIGHT,
 };
 

@@ -6,7 +6,7 @@
 use super::Journal;
 use crate::{
     Reach, Root, Shape, StoreError,
-    crown::{PREFETCHED_TOGETHER, Pins},
+    interior::{PREFETCHED_TOGETHER, Pins},
     segment::Tail,
     storage::Access,
 };

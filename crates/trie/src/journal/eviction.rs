@@ -1,19 +1,19 @@
 //! Moving what is cold out of memory, at each save.
 //!
-//! When memory is short, tails, patches and pages of the crown leave in the order of their [`waste`]: the
+//! When memory is short, tails, patches and pages of the interior leave in the order of their [`waste`]: the
 //! memory that each has held unchanged, for how long, against the cost of moving it. A tail is by far the cheapest to move.
 //! The pages of an archive leave as soon as they are no longer written, so that memory does not grow with time.
 
 use super::Journal;
 use crate::{
     Reach, Root, Shape, StoreError, Usage,
-    crown::{CrownPage, NodeId, PREFETCHED_TOGETHER, Pins, Tree},
+    interior::{InteriorPage, NodeId, PREFETCHED_TOGETHER, Pins, Tree},
     segment::{Contents, Segment, Spill, Tail},
     storage::Access,
 };
 use std::{cmp::Reverse, sync::atomic::Ordering::Relaxed};
 
-/// Ranking takes a pass over the crowns, so candidates that hold this share of the memory are queued at once.
+/// Ranking takes a pass over the interiors, so candidates that hold this share of the memory are queued at once.
 const QUEUED_SHARE: u64 = 8;
 /// Parking a patch reads and writes a whole image, which costs as much as spilling so many tails.
 const PATCH_COST: u64 = 16;
@@ -25,7 +25,7 @@ const BUSY_TAIL_SAVES: u32 = 4;
 const SPILLED_TOGETHER_MAX: usize = 256;
 /// A few minutes. A history is written all over, and each of its pages comes back from the disk at most this often.
 const ARCHIVE_IDLE_SAVES: u32 = 64;
-/// Looking for such pages takes a pass over the archives' crowns.
+/// Looking for such pages takes a pass over the archives' interiors.
 const ARCHIVE_SWEEP_SAVES: u64 = 8;
 /// A store of the first release has all of its pages in memory, and one save should not write them all.
 const ARCHIVE_PAGES_PER_SWEEP_MAX: usize = 1024;
@@ -36,7 +36,7 @@ pub struct Eviction {
     queue: Vec<Candidate>,
     saves_since_start: u32,
     resident_bytes_max: Option<u64>,
-    crown_bytes_max: Option<u64>,
+    interior_bytes_max: Option<u64>,
 }
 
 struct Candidate {
@@ -58,9 +58,9 @@ impl Journal {
         self.eviction.resident_bytes_max = Some(bytes);
     }
 
-    /// The same for the pages of the crowns.
-    pub fn limit_crown_bytes(&mut self, bytes: u64) {
-        self.eviction.crown_bytes_max = Some(bytes);
+    /// The same for the pages of the interiors.
+    pub fn limit_interior_bytes(&mut self, bytes: u64) {
+        self.eviction.interior_bytes_max = Some(bytes);
     }
 
     /// Saves the last save's tries again, with at most `resident_bytes` of tails and patches left in memory.
@@ -103,13 +103,13 @@ impl Journal {
     fn excess(&self) -> Option<Excess> {
         let is_over = self.usage.memory_bytes() > self.storage.budget().index_bytes();
         let of_tails = is_over || self.eviction.resident_bytes_max.is_some_and(|most| self.usage.resident_bytes > most);
-        let of_pages = is_over || self.eviction.crown_bytes_max.is_some_and(|most| self.usage.fixed_bytes > most);
+        let of_pages = is_over || self.eviction.interior_bytes_max.is_some_and(|most| self.usage.fixed_bytes > most);
         (of_tails || of_pages).then_some(Excess { of_tails, of_pages })
     }
 
     fn sweep_archives(&mut self, shapes: &[Shape]) -> Result<(), StoreError> {
         let now = self.sequence as u32;
-        let is_idle = |page: &CrownPage| now.wrapping_sub(page.label().saved_in()) >= ARCHIVE_IDLE_SAVES;
+        let is_idle = |page: &InteriorPage| now.wrapping_sub(page.label().saved_in()) >= ARCHIVE_IDLE_SAVES;
         let archives = self.saved.iter().enumerate().filter(|&(trie, _)| shapes[trie].is_archive());
         let idle = archives
             .flat_map(|(trie, root)| root.resident_pages().into_iter().filter(is_idle).map(move |page| (trie, page)));
@@ -196,7 +196,7 @@ impl Journal {
     }
 
     /// Replaces the records of all that is in a page, and in the pages below it, by one.
-    fn page_out(&mut self, shapes: &[Shape], trie: usize, top: &CrownPage) -> Result<(), StoreError> {
+    fn page_out(&mut self, shapes: &[Shape], trie: usize, top: &InteriorPage) -> Result<(), StoreError> {
         let storage = &*self.storage;
         for page in Root(Some(Tree::Page(top.clone()))).resident_pages() {
             let (part, pins) = (page.resident_part(), Pins::default());

@@ -12,8 +12,8 @@ use super::{
 };
 use crate::{
     MemoryBudget, Root, Shape, Storage, Store, StoreError,
-    crown::{Pins, Tree, build_crown},
     file::Pointer,
+    interior::{Pins, Tree, build_interior},
     lock,
     segment::{Segment, SegmentBatch, TailChange, codec},
     storage::Access,
@@ -92,7 +92,7 @@ impl Recovery {
         let roots = shapes.par_iter().zip(tries).map(|(shape, mut segments)| {
             segments.par_sort_unstable_by(|one, other| one.label().position().cmp(&other.label().position()));
             let page = |branch: Tree| branch.paged_if_full(Access { shape, storage: &storage });
-            let root = Root((!segments.is_empty()).then(|| build_crown(shape, &segments, &page)).transpose()?);
+            let root = Root((!segments.is_empty()).then(|| build_interior(shape, &segments, &page)).transpose()?);
             root.nodes(&Pins::default()).for_each(|tree| tree.label().set_mark(SAVED));
             Ok(root)
         });

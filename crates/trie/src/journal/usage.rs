@@ -14,7 +14,7 @@ const RECORD_BYTES: usize = 48;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
-    /// The memory of the crowns and the filters, apart from the pages that are on the disk.
+    /// The memory of the interiors and the filters, apart from the pages that are on the disk.
     pub fixed_bytes: u64,
     /// The memory of tails and patches, which can be moved to the disk at the cost of later reads.
     pub resident_bytes: u64,

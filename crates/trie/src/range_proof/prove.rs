@@ -93,7 +93,7 @@ impl Prover<'_> {
             self.put(PostOrder::Sealed(node.seal()), is_in_margin);
             return Ok(());
         }
-        if node.crown_bit().is_none() {
+        if node.interior_bit().is_none() {
             return walk.visit_segment(node, &is_needed, &mut |node| self.put(node, is_in_margin));
         }
         let mut write_branch = |walk: &Walk| {
@@ -126,7 +126,7 @@ impl Prover<'_> {
 fn rank_of(walk: &Walk, top: Node, position: &[u8]) -> Result<u64, StoreError> {
     let mut path = vec![(top, 0)];
     while let Some(&(node, rank)) = path.last()
-        && let Some(bit) = node.crown_bit()
+        && let Some(bit) = node.interior_bit()
     {
         let [left, right] = children(walk, node)?;
         path.push(if bits::is_set(position, bit) { (right, rank + rows_in(left)?) } else { (left, rank) });
@@ -134,7 +134,7 @@ fn rank_of(walk: &Walk, top: Node, position: &[u8]) -> Result<u64, StoreError> {
     let (segment, rank) = path.pop().expect("it starts at the top");
     // The descent has skipped the bits that a subtree's keys share. If `position` differs in one, it is beside that subtree.
     let fork = bits::fork(&walk.shape().key_of(&inspect(walk, segment)?.1)?, position);
-    match path.into_iter().find(|(node, _)| node.crown_bit() > Some(fork)) {
+    match path.into_iter().find(|(node, _)| node.interior_bit() > Some(fork)) {
         Some((node, rank)) if bits::is_set(position, fork) => Ok(rank + rows_in(node)?),
         Some((_, rank)) => Ok(rank),
         None => Ok(rank),
@@ -144,7 +144,7 @@ fn rank_of(walk: &Walk, top: Node, position: &[u8]) -> Result<u64, StoreError> {
 /// The segment that has the row with so many `rows_before` it, and that segment's rank.
 fn segment_at<'n>(walk: &'n Walk, mut node: Node<'n>, rows_before: u64) -> Result<(Node<'n>, u64), StoreError> {
     let mut rank = 0;
-    while node.crown_bit().is_some() {
+    while node.interior_bit().is_some() {
         let [left, right] = children(walk, node)?;
         let middle = rank + rows_in(left)?;
         (node, rank) = if rows_before < middle { (left, rank) } else { (right, middle) };

@@ -1,4 +1,4 @@
-//! A segment as the journal and the pages of a crown hold it.
+//! A segment as the journal and the pages of an interior hold it.
 //!
 //! ```text
 //! segment = borsh(Fields) bytes(seal) bytes(prefix) bytes(filter) bytes(patch) bytes(the tail, or its filter if spilled)

@@ -3,7 +3,7 @@
 use super::{Node, Opened, Place, Walk};
 use crate::{
     StoreError,
-    crown::Tree,
+    interior::Tree,
     run::{self, Item},
     with_stack,
 };
@@ -24,7 +24,7 @@ impl Walk<'_> {
         wanted: &impl Fn(&[u8]) -> bool,
         visit: &mut impl FnMut(PostOrder),
     ) -> Result<(), StoreError> {
-        let Place::Crown(Tree::Segment(segment)) = top.0 else {
+        let Place::Interior(Tree::Segment(segment)) = top.0 else {
             return self.detour(|walk| walk.visit_side_of_comb(top, visit));
         };
         let contents = segment.contents().with_spilled_tail(self.access)?;

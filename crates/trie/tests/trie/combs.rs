@@ -1,4 +1,4 @@
-//! Runs of tiny segments are stored as combs, which bounds the memory of the crown whatever the keys.
+//! Runs of tiny segments are stored as combs, which bounds the memory of the interior whatever the keys.
 
 use crate::{for_each_seed, model, model::Writer, reference, world::World};
 use std::sync::Arc;
@@ -20,7 +20,7 @@ fn combs_follow_from_the_rows_and_leave_a_node_for_at_most_every_51_units_of_wei
             }
             for (trie, shape) in world.shapes.iter().enumerate() {
                 let rows = &world.state.rows[trie];
-                let (combs, segments) = crown_of(&world, trie);
+                let (combs, segments) = interior_of(&world, trie);
                 assert!(combs == reference::combs(shape, rows), "the combs differ from the reference");
                 let weight: u32 = rows.values().map(|row| rule::weight(row)).sum();
                 assert!(combs.len() + segments <= (weight as usize / 51).max(1));
@@ -32,7 +32,7 @@ fn combs_follow_from_the_rows_and_leave_a_node_for_at_most_every_51_units_of_wei
 }
 
 /// The seal of each comb in pre-order, and the number of segments outside them.
-fn crown_of(world: &World, trie: usize) -> (Vec<Vec<u8>>, usize) {
+fn interior_of(world: &World, trie: usize) -> (Vec<Vec<u8>>, usize) {
     let walk = Walk::new(&world.shapes[trie], &world.storage);
     let mut combs = Vec::new();
     let mut segments = 0;
@@ -67,13 +67,13 @@ fn the_way_past_a_comb_neither_reads_nor_writes_its_rows() {
     let teeth = Vec::from_iter((20..60).map(tooth));
     world.block(Vec::from_iter((0..1024).map(|id| world.insert(2 * id, 1)).chain(teeth)));
     world.save().unwrap();
-    assert_eq!(crown_of(&world, 0).0.len(), 8);
+    assert_eq!(interior_of(&world, 0).0.len(), 8);
 
     let size_before = world.store.size_bytes();
     let (_, spent) = ReadBudget { pages: usize::MAX, may_wait: true }.run(|| {
         for id in 0..4 {
             world.block([world.insert(2 * id + 1, 2 + id)]);
-            crown_of(&world, 0);
+            interior_of(&world, 0);
         }
     });
     world.save().unwrap();

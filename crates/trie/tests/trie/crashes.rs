@@ -10,7 +10,7 @@ use std::{mem, sync::Arc, thread};
 use troth_model::Cell;
 use troth_trie::{Fault, Journal, MemoryBudget, MemoryStore, Storage, StoreError, TrieMut};
 
-/// It has room for the crown of a hundred rows, but not for their image.
+/// It has room for the interior of a hundred rows, but not for their image.
 const WRITES_EARLY: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 30_000, lent_bytes: 0 };
 
 #[test]
@@ -103,7 +103,7 @@ fn blocks_that_write_their_own_images_never_damage_the_save_that_runs_beside_the
                 Journal::create(Storage::new(Arc::new(MemoryStore::default()), tight(seed)), Vec::new()).unwrap();
             let mut journal = mem::replace(&mut world.journal, unused);
             if model::is_paging(seed) {
-                journal.limit_crown_bytes(0);
+                journal.limit_interior_bytes(0);
             }
             let (store, mut cuts) = (world.store.clone(), Vec::new());
             thread::scope(|scope| {

@@ -48,7 +48,7 @@ fn an_insert_is_forecast_to_rebuild_its_segment_exactly_when_it_reads_the_base()
         let mut draft = TrieMut::new(&world.shapes[0], &world.storage, &world.state.roots[0]);
         let effort = draft.forecast_change(&key, row.as_ref().unwrap(), false).unwrap();
         let (_, spent) = ReadBudget { pages: usize::MAX, may_wait: true }.run(|| world.block([(key, row)]));
-        // From 512 on, the rows stray from the crown's prefix and start a segment of their own.
+        // From 512 on, the rows stray from the interior's prefix and start a segment of their own.
         if id < 512 {
             assert_eq!(effort.read_weight > 0, spent.reads > 0, "row {id}");
             splits += u32::from(effort.split_pages.is_some());

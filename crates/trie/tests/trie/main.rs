@@ -24,7 +24,7 @@ fn for_each_seed(usual_count: u64, test: impl Fn(u64) + Sync + std::panic::RefUn
     });
 }
 
-/// The ordinary seeds, half as many again whose writers choose keys that make combs, and as many whose worlds page their crowns.
+/// The ordinary seeds, half as many again whose writers choose keys that make combs, and as many whose worlds page their interiors.
 fn seeds(usual_count: u64) -> Vec<u64> {
     let count = std::env::var("SEEDS").map_or(usual_count, |count| count.parse().expect("SEEDS is a number"));
     let from = |first: u64, count: u64| first..first + count;

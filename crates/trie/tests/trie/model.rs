@@ -11,7 +11,7 @@ pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 /// From this seed on, a writer chooses its keys to make combs.
 pub const FIRST_HOSTILE_SEED: u64 = 1_000_000;
 
-/// The later half of either kind of seeds has worlds that keep their crowns on the disk.
+/// The later half of either kind of seeds has worlds that keep their interiors on the disk.
 pub const PAGING_SEEDS_OFFSET: u64 = FIRST_HOSTILE_SEED / 2;
 
 pub fn is_paging(seed: u64) -> bool {
@@ -59,7 +59,7 @@ pub struct Writer {
 impl Writer {
     pub fn new(seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        // Large rows make many segments, and so crowns that have pages within pages.
+        // Large rows make many segments, and so interiors that have pages within pages.
         let large_row_shares = if is_paging(seed) { [0.02, 0.05, 0.1, 0.2] } else { [0.0, 0.0, 0.002, 0.05] };
         let large_row_share = *large_row_shares.choose(&mut random).unwrap();
         let tooth_rows_max = (seed >= FIRST_HOSTILE_SEED).then(|| [1, 3, 12, 80][seed as usize % 4]);

@@ -1,4 +1,4 @@
-//! The memory of a crown follows what is being written, and not what the trie holds.
+//! The memory of an interior follows what is being written, and not what the trie holds.
 
 use crate::{
     model,
@@ -36,7 +36,7 @@ fn an_archive_that_grows_takes_no_more_memory_even_if_there_is_room() {
 }
 
 #[test]
-fn a_crown_that_outgrows_the_budget_is_paged_and_one_block_may_change_all_of_it() {
+fn an_interior_that_outgrows_the_budget_is_paged_and_one_block_may_change_all_of_it() {
     const ROWS: i64 = 1500;
     let mut world = World::new(MemoryBudget { cache_bytes: 0, server_bytes: 300_000, lent_bytes: 0 });
     for first in (0..ROWS).step_by(50) {
@@ -75,7 +75,7 @@ fn the_blocks_below_a_page_are_reused_once_no_version_has_the_page() {
     world.read_all(&world.state).unwrap();
 }
 
-/// Returns a world whose crown is as far on the disk as it can be, and the first of its keys.
+/// Returns a world whose interior is as far on the disk as it can be, and the first of its keys.
 fn paged_with_ids(ids: impl Iterator<Item = Vec<u8>>) -> (World, Vec<u8>) {
     let mut world = World::new(PAGING);
     let shape = &world.shapes[LONG_IDS];

@@ -102,7 +102,7 @@ fn charged_facts(world: &World, trie: usize) -> Vec<(Option<u32>, Option<CombEff
     let mut ahead = Vec::from_iter(world.state.roots[trie].node());
     let mut facts = Vec::new();
     while let Some(node) = ahead.pop() {
-        facts.push((node.segment_bytes(), node.comb_effort(), node.crown_bit()));
+        facts.push((node.segment_bytes(), node.comb_effort(), node.interior_bit()));
         if node.segment_bytes().is_none()
             && let Opened::Branch { left, right } = walk.open(node).unwrap()
         {

@@ -32,7 +32,7 @@ pub struct State {
 pub const TIGHT: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 900_000, lent_bytes: 0 };
 const TIGHT_RESIDENT_BYTES: u64 = 3000;
 
-/// With this one, a page of a crown has three entries, and each save moves all or many of them to the disk.
+/// With this one, a page of an interior has three entries, and each save moves all or many of them to the disk.
 pub const PAGING: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 1_000_000, lent_bytes: 0 };
 /// The same with a cache, and with room for most blocks to keep their pages until the save.
 const PAGING_CACHED: MemoryBudget = MemoryBudget { cache_bytes: 1 << 20, server_bytes: 4_000_000, lent_bytes: 0 };
@@ -94,7 +94,7 @@ impl World {
             if self.budget.server_bytes == TIGHT.server_bytes { TIGHT_RESIDENT_BYTES } else { u64::MAX };
         self.journal.limit_resident_bytes(resident_bytes_max);
         if [PAGING, PAGING_CACHED].iter().any(|paging| paging.server_bytes == self.budget.server_bytes) {
-            self.journal.limit_crown_bytes([0, 15_000, 40_000][state.height as usize % 3]);
+            self.journal.limit_interior_bytes([0, 15_000, 40_000][state.height as usize % 3]);
         }
         self.journal.save(&self.shapes, &state.roots, &state.height.to_le_bytes())?;
         assert!(self.journal.usage().resident_bytes <= resident_bytes_max);

@@ -22,7 +22,7 @@ fn with_rolling_backups() -> Site {
         site.kill([server]);
         shell(&site, &format!("cp -a net/server-{server} backup-{server}"));
         if server == 0 {
-            // The later backups then hold a takeover that its own lacks.
+            // The later backups then hold an incarnation that its own lacks.
             assert_eq!(site.run(&["disk", "restored", "net/server-0"]).code, 0);
         }
         site.serve(server);
@@ -50,8 +50,8 @@ fn assert_goes_on_from_payment(site: &Site, servers: Range<u16>, last: u64) {
     assert_eq!(found["rows"], json!(Vec::from_iter((1..=last).chain([9]).map(|id| [id]))));
     for server in servers {
         let entries = || fs::read_dir(site.path(format!("net/server-{server}/voted"))).unwrap().flatten();
-        let is_takeover = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("takeover-");
-        until("the operator's word is used up", || entries().filter(|entry| !is_takeover(entry)).count() == 1);
+        let is_incarnation = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("takeover-");
+        until("the operator's word is used up", || entries().filter(|entry| !is_incarnation(entry)).count() == 1);
     }
 }
 

@@ -192,7 +192,7 @@ fn a_server_that_lacks_the_new_rules_stops_and_says_why_at_every_start() {
     let (runtime, light_client) = (tokio::runtime::Runtime::new().unwrap(), site.light_client());
     let claim = async |server: usize| {
         let key = SecretKey::from_hex(&site.read(&format!("net/server-{server}/key"))).unwrap();
-        let announcement = Announcement { url: None, peer_address: None, rules, takeover: None };
+        let announcement = Announcement { url: None, peer_address: None, rules, incarnation: None };
         let signed = light_client
             .sign(&key, vec![Statement::Govern(Governance::Announce { announcement, last_at: None })])
             .await;

@@ -75,7 +75,7 @@ fn assert_resumes(archive: &str) -> (Site, Value) {
     (site, expected)
 }
 
-/// The budget is so small that opening the store spills its tails and pages its crowns, which the release could not read.
+/// The budget is so small that opening the store spills its tails and pages its interiors, which the release could not read.
 #[test]
 fn v1_store_survives_a_power_cut_at_any_point_of_its_first_save() {
     let (site, _) = unpack("v1/folders/killed.tar.xz");

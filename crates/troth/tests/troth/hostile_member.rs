@@ -171,7 +171,7 @@ impl<'a> Member<'a> {
             8 => format!("REPLACE KEY '{old}' WITH '{new}' SIGNED BY '{}'", Consent::new(key, self.network, old, new)),
             9 => return vec![Statement::Govern(Governance::AdvanceJob)],
             10 => {
-                let announcement = Announcement { url: None, peer_address: None, rules: 2, takeover: None };
+                let announcement = Announcement { url: None, peer_address: None, rules: 2, incarnation: None };
                 return vec![Statement::Govern(Governance::Announce { announcement, last_at: None })];
             }
             11 if self.catalogue.rules().has_revocable_votes => {

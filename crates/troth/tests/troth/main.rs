@@ -97,9 +97,9 @@ mod schema_changes;
 mod second_histories;
 mod segment_repair;
 mod shell;
-mod shortcut;
 #[cfg(target_os = "linux")]
 mod slow_link;
+mod snapshot_catch_up;
 mod standstill;
 mod status;
 mod surrounded;

@@ -56,8 +56,8 @@ fn the_default_quota_suits_the_least_servers_memory_however_wide_the_indexes_are
         site.write("wide.sql", wide);
         site.up(&[&["--servers", "1"], schema].concat());
         let (quota, year) = default_quota(&site);
-        let crowns = most_memory_for(&Catalogue::decode(&site.network().catalogue).unwrap(), year);
-        assert!(crowns * MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE <= MEMORY, "{crowns}");
+        let interiors = most_memory_for(&Catalogue::decode(&site.network().catalogue).unwrap(), year);
+        assert!(interiors * MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE <= MEMORY, "{interiors}");
         assert_eq!(quota, megabytes.map(|figure| figure * 1_000_000));
     }
 }

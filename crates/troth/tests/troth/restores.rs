@@ -64,9 +64,9 @@ fn no_fork_after_a_folder_is_moved_aside_put_back_and_changed() {
     stage_a_fork(&move_aside, put_back, "suspected", "troth disk vouch");
 }
 
-/// Each server has announced a takeover, as after `troth cluster join`. Three then lose `voted`, and keep their newest data.
+/// Each server has announced an incarnation, as after `troth cluster join`. Three then lose `voted`, and keep their newest data.
 #[test]
-fn a_vouching_for_data_without_its_record_is_not_overruled_by_the_servers_own_old_takeover() {
+fn a_vouching_for_data_without_its_record_is_not_overruled_by_the_servers_own_old_incarnation() {
     let mut site = Site::openhand(4);
     wait_for_blocks(&site, 8);
     site.kill(0..4);
@@ -87,9 +87,9 @@ fn a_vouching_for_data_without_its_record_is_not_overruled_by_the_servers_own_ol
     site.sql(&payment(2, 1, 7, 500)).expect("committed");
 }
 
-/// Without `voted` they do not know which history their takeovers are of. Server 3 has its own, and is then restored.
+/// Without `voted` they do not know which history their incarnations are of. Server 3 has its own, and is then restored.
 #[test]
-fn vouchings_and_takeovers_work_in_a_second_history_as_in_the_first() {
+fn vouchings_and_incarnations_work_in_a_second_history_as_in_the_first() {
     let mut site = Site::openhand(4);
     site.kill(0..4);
     for server in 0..4 {
@@ -109,7 +109,7 @@ fn vouchings_and_takeovers_work_in_a_second_history_as_in_the_first() {
     });
     site.sql(&payment(1, 1, 7, 500)).expect("committed");
 
-    // The folder that takes over knows nothing of the old one, and must still get above its takeover.
+    // The folder that takes over knows nothing of the old one, and must still get above its incarnation.
     site.kill([3]);
     shell(&site, "mv net/server-3/voted voted-3; ls voted-3 | sed -n 's/^takeover-//p' > old-takeover");
     site.serve(3);
@@ -336,9 +336,9 @@ fn copied_folders_that_build_their_own_genesis_start_while_one_is_absent() {
     (1..4).for_each(|server| until_ready(&site, server));
 }
 
-/// Server 3 is the liar: it keeps a takeover from the first history, and shows it only later.
+/// Server 3 is the liar: it keeps an incarnation from the first history, and shows it only later.
 #[test]
-fn no_takeover_of_the_first_history_silences_a_server_in_the_second() {
+fn no_incarnation_of_the_first_history_silences_a_server_in_the_second() {
     let mut site = Site::openhand(4);
     site.kill(0..4);
     shell(&site, "cp -a net backup");

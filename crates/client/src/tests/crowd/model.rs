@@ -5,7 +5,7 @@
 //! the server makes its proof.
 
 use super::server::{Served, Server, Shedding};
-use crate::{Call, Certifier, Client, Event, Fault, Limits, RequestTask, Step, tests::stage::*};
+use crate::{Call, Client, Event, Fault, Limits, RequestTask, SignatureCache, Step, tests::stage::*};
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
@@ -97,7 +97,7 @@ enum Happening {
 struct World<'a> {
     scenario: &'a Scenario<'a>,
     stage: Stage,
-    certifier: Arc<Certifier>,
+    signature_cache: Arc<SignatureCache>,
     random: fastrand::Rng,
     now: Duration,
     agenda: BTreeMap<(Duration, u64), Happening>,
@@ -118,7 +118,7 @@ impl Scenario<'_> {
         let stage = Stage::new();
         let mut world = World {
             scenario: self,
-            certifier: stage.certifier().into(),
+            signature_cache: stage.signature_cache().into(),
             stage,
             random: fastrand::Rng::with_seed(1),
             now: Duration::ZERO,
@@ -154,7 +154,7 @@ impl World<'_> {
             self.thinking.pop_front_if(|(at, _)| is_returning && *at <= self.now).map(|(_, visitor)| visitor);
         let is_first = returning.is_none();
         let visitor = returning.unwrap_or_else(|| {
-            let client = Client::new(self.certifier.clone(), SERVERS, self.scenario.limits, secret(query as u64));
+            let client = Client::new(self.signature_cache.clone(), SERVERS, self.scenario.limits, secret(query as u64));
             self.visitors.push(Visitor { client, queries: 0, idle_connections: [0; SERVERS] });
             self.visitors.len() - 1
         });

@@ -108,10 +108,10 @@ fn start(started: &Started) -> io::Result<()> {
         [started.memory_bytes, started.memory_allowed_bytes, started.cache_bytes].map(show::bytes);
     let Started { seconds, cores, .. } = started;
     let earlier = show::count(started.earlier_writes, "earlier write");
-    let [crowns, tails] = [started.crowns_bytes, started.tails_bytes].map(show::bytes);
+    let [interiors, tails] = [started.interiors_bytes, started.tails_bytes].map(show::bytes);
     writeln!(
         io::stdout(),
-        "start: {seconds:.1} s and {used} of memory (crowns {crowns}, tails {tails}), after {earlier}; \
+        "start: {seconds:.1} s and {used} of memory (crowns {interiors}, tails {tails}), after {earlier}; \
          given {cores} cores, {allowed} and a cache of {cache}"
     )
 }

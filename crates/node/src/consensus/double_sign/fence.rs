@@ -1,6 +1,6 @@
 //! Stops a running server from voting, once it learns that a copy of its folder has started in its place.
 //!
-//! It learns that from its machine, before each signature, or from a peer that shows it a [takeover](super::takeovers).
+//! It learns that from its machine, before each signature, or from a peer that shows it an [incarnation](super::incarnations).
 //! The fence then stays shut until the next start, which finds the record in doubt. The server still follows the chain.
 //! It does not take over again by itself, or two copies that both run would never stop displacing each other.
 
@@ -33,12 +33,12 @@ impl<E: Engine, M: Machine> Fence<E, M> {
         !*self.is_shut.lock()
     }
 
-    /// Takes in a genuine takeover that a peer has shown.
-    pub fn hear_takeover(&self, view: u64) {
+    /// Takes in a genuine incarnation that a peer has shown.
+    pub fn hear_incarnation(&self, view: u64) {
         // It is saved as known only after the doubt, so that no crash loses the doubt.
-        if self.runtime.known_takeover() < Some(view) {
+        if self.runtime.known_incarnation() < Some(view) {
             self.shut();
-            self.runtime.record_takeover(view);
+            self.runtime.record_incarnation(view);
         }
     }
 

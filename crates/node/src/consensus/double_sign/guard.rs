@@ -45,7 +45,7 @@ impl GuardedScheme {
         Self { notarized_through: view, ..self }
     }
 
-    /// The same for votes to finalize, which keeps the server's [promises](super::seconding).
+    /// The same for votes to finalize, which keeps the server's [promises](super::recovery_votes).
     pub fn finalizing_above(self, view: u64) -> Self {
         Self { promised_through: view, ..self }
     }
@@ -195,8 +195,9 @@ fn in_the_view_of_its_record_it_signs_all_but_a_vote_to_notarize() {
     use commonware_cryptography::blake3;
 
     let (epoch, key) = (crate::Epoch::first(&crate::fixtures::founding()), troth_model::SecretKey::from_seed([1; 32]));
-    let seat = crate::consensus::ConsensusContext::new(&epoch, &key, Default::default(), Default::default()).unwrap();
-    let scheme = seat.scheme.open_above(0).notarizing_above(7);
+    let consensus_context =
+        crate::consensus::ConsensusContext::new(&epoch, &key, Default::default(), Default::default()).unwrap();
+    let scheme = consensus_context.scheme.open_above(0).notarizing_above(7);
     let round = |view| Round::new(Epoch::zero(), View::new(view));
     let proposal = |view| Proposal::new(round(view), View::zero(), blake3::Digest([0; 32]));
     assert!(Notarize::sign(&scheme, proposal(7)).is_none());

@@ -1,7 +1,7 @@
 //! Keeps a server whose copy has taken over out of the copy's rounds, even if no honest peer can reach it to say so.
 //!
 //! The engine enters a round only on a certificate for the one before. So it is shown a vote or a certificate for view v
-//! only once enough peers have *granted* that. A grant shows the [takeover](super::takeovers) that the peer holds for this
+//! only once enough peers have *granted* that. A grant shows the [incarnation](super::incarnations) that the peer holds for this
 //! server, and the [fence](super::fence) sees that first. There are two kinds:
 //!
 //! - Each peer sends one unasked whenever it has saved a newer certificate. If that is for view c, the grant covers views up to
@@ -28,8 +28,8 @@ use std::{
 use tokio::sync::Notify;
 
 use super::{
+    incarnations::Incarnations,
     messages::Message,
-    takeovers::Takeovers,
     vote_tracker::{Certificate, Vote},
 };
 use crate::{PeerKey, Runtime, consensus::ConsensusContext, runtime::Wal};
@@ -44,7 +44,7 @@ const HELD_MESSAGES_MAX: usize = 64;
 
 #[derive(Debug)]
 pub struct Lease {
-    /// How many peers must grant. An honest one among them is then among those that saved any takeover.
+    /// How many peers must grant. An honest one among them is then among those that saved any incarnation.
     needed: usize,
     grants: Mutex<Grants>,
     has_grown: Notify,
@@ -91,7 +91,7 @@ impl Lease {
         Self { needed, grants: grants.into(), has_grown: Notify::new(), is_wanted: Notify::new() }
     }
 
-    /// Takes in a grant. The caller must already have acted on the takeover that came with it.
+    /// Takes in a grant. The caller must already have acted on the incarnation that came with it.
     pub fn hear(&self, peer: Participant, certified_view: u64, nonce: Option<u64>) {
         let grants = &mut *self.grants.lock();
         let before = (grants.granted_view, grants.renewals_granted);
@@ -174,25 +174,32 @@ impl Lease {
     }
 }
 
-/// A grant for `peer`. The view is read first, so a grant that lacks a takeover names a view from before that was saved.
-pub fn grant(certified_view: u64, takeovers: &Takeovers, peer: Participant, nonce: Option<u64>) -> IoBuf {
-    Message::Grant(certified_view, nonce, takeovers.saved(peer)).encode()
+/// A grant for `peer`. The view is read first, so a grant that lacks an incarnation names a view from before that was saved.
+pub fn grant(certified_view: u64, incarnations: &Incarnations, peer: Participant, nonce: Option<u64>) -> IoBuf {
+    Message::Grant(certified_view, nonce, incarnations.saved(peer)).encode()
 }
 
 /// Sends every peer a grant whenever a newer certificate is on this server's disk. It never returns.
 pub async fn keep_granting(
     clock: impl Clock,
     wal: Wal,
-    seat: &ConsensusContext,
-    takeovers: &Takeovers,
+    consensus_context: &ConsensusContext,
+    incarnations: &Incarnations,
     mut to_peers: impl Sender<PublicKey = PeerKey>,
 ) {
     loop {
-        let view = seat.vote_tracker.until_certified_after(seat.vote_tracker.durable_view()).await;
+        let view =
+            consensus_context.vote_tracker.until_certified_after(consensus_context.vote_tracker.durable_view()).await;
         wal.flush_after(clock.sleep(VOTE_WAIT.max(wal.patience()))).await;
-        seat.vote_tracker.note_durable(view);
-        for (number, peer) in (0..).zip(seat.chain.servers.iter()).filter(|&(_, peer)| *peer != seat.key) {
-            to_peers.send(Recipients::One(peer.clone()), grant(view, takeovers, Participant::new(number), None), true);
+        consensus_context.vote_tracker.note_durable(view);
+        for (number, peer) in
+            (0..).zip(consensus_context.chain.servers.iter()).filter(|&(_, peer)| *peer != consensus_context.key)
+        {
+            to_peers.send(
+                Recipients::One(peer.clone()),
+                grant(view, incarnations, Participant::new(number), None),
+                true,
+            );
         }
     }
 }
@@ -305,7 +312,7 @@ mod tests {
         }
     }
 
-    fn seat(seed: u8) -> ConsensusContext {
+    fn consensus_context(seed: u8) -> ConsensusContext {
         ConsensusContext::new(
             &crate::Epoch::first(&founding()),
             &SecretKey::from_seed([seed; 32]),
@@ -316,7 +323,7 @@ mod tests {
     }
 
     fn message(carrying: Carrying, view: u64) -> Received<PeerKey> {
-        let schemes = [1, 2, 3].map(|seed| seat(seed).scheme.open_above(0));
+        let schemes = [1, 2, 3].map(|seed| consensus_context(seed).scheme.open_above(0));
         let round = Round::new(Epoch::zero(), View::new(view));
         let votes = schemes.each_ref().map(|scheme| Nullify::sign::<Digest>(scheme, round).unwrap());
         let whole = Nullification::from_nullifies(&schemes[0], NonEmpty::try_new(votes.iter()).unwrap(), &Sequential);
@@ -326,7 +333,7 @@ mod tests {
             Carrying::Certificates(_) => certificate,
             Carrying::Fetches(_) => (7u64, 1u8, certificate).encode(),
         };
-        (seat(1).key, bytes.into())
+        (consensus_context(1).key, bytes.into())
     }
 
     fn channel(carrying: Carrying, views: impl IntoIterator<Item = u64>, needed: usize) -> Leased<Arrivals> {

@@ -1,4 +1,4 @@
-//! Lets a network's only validator give its own engine a certificate that it has assembled from [seconds](super::seconding).
+//! Lets a network's only validator give its own engine a certificate that it has assembled from [seconds](super::recovery_votes).
 //!
 //! The network carries no message to its sender. Any other validator gets the certificate back from its peers' engines.
 

@@ -5,8 +5,8 @@ use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::IoBuf;
 
 use super::{
+    incarnations::Incarnation,
     restart_rule::Standing,
-    takeovers::Takeover,
     vote_tracker::{LastVotes, Nullify},
 };
 use crate::consensus::Scheme;
@@ -15,7 +15,7 @@ const QUESTION: u8 = 0;
 /// Its flag says whether the sender is trusted and votes. Earlier releases set that flag whenever they vote.
 const ANSWER: u8 = 1;
 const SECOND: u8 = 2;
-const TAKEOVER: u8 = 3;
+const INCARNATION: u8 = 3;
 const REMINDER: u8 = 4;
 const RENEWAL: u8 = 5;
 const GRANT: u8 = 6;
@@ -27,20 +27,20 @@ const PROMISE: u8 = 8;
 pub enum Message {
     /// A number that the asker drew as it started.
     Question(u64),
-    /// That number, a testimony, the witness's standing, and the asker's highest takeover that it has saved.
-    Answer(u64, Box<LastVotes>, Standing, Option<Takeover>),
-    /// The sender will never vote to finalize this view. It abstains, so it is not trusted. See [`super::seconding`].
+    /// That number, a testimony, the witness's standing, and the asker's highest incarnation that it has saved.
+    Answer(u64, Box<LastVotes>, Standing, Option<Incarnation>),
+    /// The sender will never vote to finalize this view. It abstains, so it is not trusted. See [`super::recovery_votes`].
     Promise(u64, Standing),
     /// Its number is 0.
     Second(Nullify),
-    /// See [`super::takeovers`]. Its number is 0.
-    Takeover(Takeover),
-    /// The highest takeover of the sender's that it knows of, and the highest of the recipient's that it has saved. Its number is 0.
-    Reminder(Option<Takeover>, Option<Takeover>),
+    /// See [`super::incarnations`]. Its number is 0.
+    Incarnation(Incarnation),
+    /// The highest incarnation of the sender's that it knows of, and the highest of the recipient's that it has saved. Its number is 0.
+    Reminder(Option<Incarnation>, Option<Incarnation>),
     /// Asks for a grant with this nonce. See [`super::lease`].
     Renewal(u64),
-    /// The sender's newest certified view, the nonce if it was asked, and the recipient's highest takeover that it has saved.
-    Grant(u64, Option<u64>, Option<Takeover>),
+    /// The sender's newest certified view, the nonce if it was asked, and the recipient's highest incarnation that it has saved.
+    Grant(u64, Option<u64>, Option<Incarnation>),
 }
 
 impl Message {
@@ -53,7 +53,7 @@ impl Message {
             }
             Self::Promise(view, standing) => (view, PROMISE, standing >= Standing::Whole).encode(),
             Self::Second(vote) => (0u64, SECOND, vote).encode(),
-            Self::Takeover(takeover) => (0u64, TAKEOVER, takeover).encode(),
+            Self::Incarnation(incarnation) => (0u64, INCARNATION, incarnation).encode(),
             Self::Reminder(own, held) => (0u64, REMINDER, own, held).encode(),
             Self::Renewal(nonce) => (nonce, RENEWAL).encode(),
             Self::Grant(view, nonce, held) => (view, GRANT, nonce, held).encode(),
@@ -64,27 +64,27 @@ impl Message {
     pub fn decode(bytes: IoBuf, scheme: &Scheme) -> Option<Self> {
         const PREFIX_BYTES: usize = size_of::<u64>() + 1;
         let (number, tag) = <(u64, u8)>::decode(bytes.as_ref().get(..PREFIX_BYTES)?.to_vec()).ok()?;
-        let (rest, limit, takeover) = (bytes.slice(PREFIX_BYTES..), scheme.certificate_codec_config(), ((), ()));
+        let (rest, limit, incarnation) = (bytes.slice(PREFIX_BYTES..), scheme.certificate_codec_config(), ((), ()));
         Some(match tag {
             QUESTION if rest.is_empty() => Self::Question(number),
             ANSWER | WHOLE_ANSWER => {
-                let config = ((limit, limit, limit, ()), (), takeover);
+                let config = ((limit, limit, limit, ()), (), incarnation);
                 let (last_votes, is_trusted, held) =
-                    <(LastVotes, bool, Option<Takeover>)>::decode_cfg(rest, &config).ok()?;
+                    <(LastVotes, bool, Option<Incarnation>)>::decode_cfg(rest, &config).ok()?;
                 let standing = if is_trusted { Standing::Trusted } else { Standing::of_disk(tag == WHOLE_ANSWER) };
                 Self::Answer(number, Box::new(last_votes), standing, held)
             }
             PROMISE => Self::Promise(number, Standing::of_disk(bool::decode(rest).ok()?)),
             SECOND => Self::Second(Nullify::decode(rest).ok()?),
-            TAKEOVER => Self::Takeover(Takeover::decode_cfg(rest, &takeover).ok()?),
+            INCARNATION => Self::Incarnation(Incarnation::decode_cfg(rest, &incarnation).ok()?),
             REMINDER => {
                 let (own, held) =
-                    <(Option<Takeover>, Option<Takeover>)>::decode_cfg(rest, &(takeover, takeover)).ok()?;
+                    <(Option<Incarnation>, Option<Incarnation>)>::decode_cfg(rest, &(incarnation, incarnation)).ok()?;
                 Self::Reminder(own, held)
             }
             RENEWAL if rest.is_empty() => Self::Renewal(number),
             GRANT => {
-                let (nonce, held) = <(Option<u64>, Option<Takeover>)>::decode_cfg(rest, &((), takeover)).ok()?;
+                let (nonce, held) = <(Option<u64>, Option<Incarnation>)>::decode_cfg(rest, &((), incarnation)).ok()?;
                 Self::Grant(number, nonce, held)
             }
             _ => return None,

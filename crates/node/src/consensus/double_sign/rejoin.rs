@@ -16,13 +16,13 @@ use tokio::sync::oneshot;
 
 use super::{
     fence::Fence,
+    incarnations::{IncarnationKey, Incarnations},
     lease,
     lease::Lease,
     messages::Message,
-    pledges::Pledges,
+    promises::Promises,
     rejoin_check::{Decision, RejoinCheck},
     restart_rule::Standing,
-    takeovers::{TakeoverKey, Takeovers},
     vote_tracker::{Certificate, VoteTracker},
     wait_report::WaitReport,
 };
@@ -43,16 +43,18 @@ const BLOCK_PATIENCE: Duration = Duration::from_secs(30);
 const REPEAT_FINALIZATION_EVERY: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
-/// Tells each peer of this server's takeover, in case it has missed or lost that, and shows it its own.
+/// Tells each peer of this server's incarnation, in case it has missed or lost that, and shows it its own.
 pub fn remind(
-    seat: &ConsensusContext,
+    consensus_context: &ConsensusContext,
     known: Option<u64>,
-    takeovers: &Takeovers,
+    incarnations: &Incarnations,
     to_peers: &mut impl Sender<PublicKey = PeerKey>,
 ) {
-    let own = known.map(|view| seat.takeover_key.announce(view));
-    for (number, peer) in (0..).zip(seat.chain.servers.iter()).filter(|&(_, peer)| *peer != seat.key) {
-        let held = takeovers.saved(Participant::new(number));
+    let own = known.map(|view| consensus_context.incarnation_key.announce(view));
+    for (number, peer) in
+        (0..).zip(consensus_context.chain.servers.iter()).filter(|&(_, peer)| *peer != consensus_context.key)
+    {
+        let held = incarnations.saved(Participant::new(number));
         if own.is_some() || held.is_some() {
             to_peers.send(Recipients::One(peer.clone()), Message::Reminder(own, held).encode(), true);
         }
@@ -61,15 +63,15 @@ pub fn remind(
 
 pub struct Rejoin {
     pub scheme: Scheme,
-    pub takeover_key: TakeoverKey,
+    pub incarnation_key: IncarnationKey,
     /// It has read all that the disk holds.
     pub vote_tracker: VoteTracker,
     pub log: Log,
     pub orderer: Orderer,
     pub status: Arc<Status>,
     pub faults: usize,
-    pub pledges: Arc<Pledges>,
-    pub takeovers: Takeovers,
+    pub promises: Arc<Promises>,
+    pub incarnations: Incarnations,
     pub lease: Arc<Lease>,
 }
 
@@ -94,12 +96,12 @@ impl Rejoin {
                 biased;
                 () = runtime.sleep_until(next_question), if asking.is_some() => {
                     let (now, executed) = (runtime.current(), self.status.executed_view());
-                    if let Some((rejoin_check, _)) = &mut asking && fence.is_open() && let Some(takeover) = rejoin_check.takeover() {
-                        if !runtime.record_takeover(takeover.0) {
+                    if let Some((rejoin_check, _)) = &mut asking && fence.is_open() && let Some(incarnation) = rejoin_check.incarnation() {
+                        if !runtime.record_incarnation(incarnation.0) {
                             return;
                         }
                         if rejoin_check.is_announcing() {
-                            to_peers.send(Recipients::All, Message::Takeover(takeover).encode(), true);
+                            to_peers.send(Recipients::All, Message::Incarnation(incarnation).encode(), true);
                         }
                     }
                     if let Some((rejoin_check, _)) = &mut asking && rejoin_check.begins_again() {
@@ -137,8 +139,8 @@ impl Rejoin {
             match (Message::decode(message, &self.scheme), &mut asking) {
                 (Some(Message::Question(start)), _) => {
                     // These come first, so that the testimony reaches as far as any vote that this server has lost, and
-                    // any grant that it sent before it saved that takeover.
-                    let held = self.takeovers.saved(number);
+                    // any grant that it sent before it saved that incarnation.
+                    let held = self.incarnations.saved(number);
                     let is_voting = self.vote_tracker.certified_view() >= self.status.silent_through();
                     let standing = if is_voting { Standing::Trusted } else { Standing::of_abstainer(&self.status) };
                     let mut last_votes = Box::new(self.vote_tracker.last_votes_of(number));
@@ -146,7 +148,7 @@ impl Rejoin {
                     let known = [&recalled, &last_votes.1].into_iter().flatten();
                     last_votes.1 = known.max_by_key(|finalization| finalization.view()).cloned();
                     // An answer also serves as a grant, for which the order is the opposite. The peer will ask again.
-                    if held == self.takeovers.saved(number) {
+                    if held == self.incarnations.saved(number) {
                         // An earlier release cannot read the answer of a whole disk, so the same goes out with a lower standing too.
                         let for_earlier_releases = (standing == Standing::Whole).then_some(Standing::Restored);
                         for standing in [standing].into_iter().chain(for_earlier_releases) {
@@ -158,7 +160,7 @@ impl Rejoin {
                 (Some(Message::Answer(start, last_votes, standing, held)), Some((rejoin_check, _)))
                     if start == this_start =>
                 {
-                    if rejoin_check.hear_takeover(number, held) {
+                    if rejoin_check.hear_incarnation(number, held) {
                         if !runtime.record_doubt() {
                             return;
                         }
@@ -179,24 +181,24 @@ impl Rejoin {
                         self.log.follow(newest.clone());
                     }
                 }
-                (Some(Message::Takeover(takeover)), _) => self.takeovers.hear(number, takeover),
+                (Some(Message::Incarnation(incarnation)), _) => self.incarnations.hear(number, incarnation),
                 (Some(Message::Reminder(own, held)), asking) => {
-                    own.into_iter().for_each(|takeover| self.takeovers.hear(number, takeover));
+                    own.into_iter().for_each(|incarnation| self.incarnations.hear(number, incarnation));
                     // While it asks, the same peer's answer shows the same.
-                    if let Some(view) = self.takeover_key.check(held).filter(|_| asking.is_none()) {
-                        fence.hear_takeover(view);
+                    if let Some(view) = self.incarnation_key.check(held).filter(|_| asking.is_none()) {
+                        fence.hear_incarnation(view);
                     }
                 }
                 (Some(Message::Renewal(nonce)), _) => {
-                    let grant = lease::grant(self.vote_tracker.durable_view(), &self.takeovers, number, Some(nonce));
+                    let grant = lease::grant(self.vote_tracker.durable_view(), &self.incarnations, number, Some(nonce));
                     to_peers.send(Recipients::One(peer), grant, true);
                 }
                 (Some(Message::Grant(view, nonce, held)), None) => {
-                    self.takeover_key.check(held).into_iter().for_each(|view| fence.hear_takeover(view));
+                    self.incarnation_key.check(held).into_iter().for_each(|view| fence.hear_incarnation(view));
                     self.lease.hear(number, view, nonce);
                 }
-                (Some(Message::Promise(view, standing)), _) => self.pledges.hear_promise(number, view, standing),
-                (Some(Message::Second(vote)), _) => self.pledges.hear_second(number, vote),
+                (Some(Message::Promise(view, standing)), _) => self.promises.hear_promise(number, view, standing),
+                (Some(Message::Second(vote)), _) => self.promises.hear_second(number, vote),
                 _ => {}
             }
         }

@@ -5,11 +5,11 @@
 //! of that is among those who answer, and that one holds a certificate for v - 2 at least.
 //!
 //! - A server without a [`crate::Clearance`] is *suspect*. It waits for such answers, and is silent through M + 2.
-//! - A server whose record is missing or no genuine one is also *in doubt*. It may be a copy, so it announces a takeover.
+//! - A server whose record is missing or no genuine one is also *in doubt*. It may be a copy, so it announces an incarnation.
 //! - A server whose record is ahead of its journal is silent through the record's view.
 //! - A server whose journal matches its record may still have lost a vote to notarize in the record's view, so it casts none.
-//! - A server that is shown a higher [takeover](super::takeovers) than it knows of has no record to trust.
-//! - One that has announced a takeover finds M again once its peers have saved that, since its original may still run.
+//! - A server that is shown a higher [incarnation](super::incarnations) than it knows of has no record to trust.
+//! - One that has announced an incarnation finds M again once its peers have saved that, since its original may still run.
 //!
 //! A clearance can be wrong, if an operator's word was or if a machine's memory went back with its disk. So a trusted server
 //! too lets a moving chain pass M + 2, and is silent through that view if a peer shows it a vote that its journal lacks.
@@ -31,8 +31,10 @@ use troth_client::Restore;
 use troth_model::PublicKey;
 
 use super::{
+    incarnations::{
+        Incarnation, IncarnationKey, in_later_history, incarnation_at, is_of_candidate, view_of_incarnation,
+    },
     restart_rule::{RestartRule, Standing, Witnesses},
-    takeovers::{Takeover, TakeoverKey, in_later_history, is_of_candidate, takeover_at, view_of_takeover},
     vote_record::record_for,
     vote_tracker::{Certificate, Finalization, LastVotes, Signed, Vote, VoteTracker},
 };
@@ -60,7 +62,7 @@ pub struct RejoinCheck {
     patience: Duration,
     /// Whether this run voted in the epoch before. Its disk has then not been rolled back, so it need not wait for evidence.
     is_handed_over: bool,
-    /// See [`crate::Epoch::views_before`]. The views of takeovers include it.
+    /// See [`crate::Epoch::views_before`]. The views of incarnations include it.
     views_before: u64,
     /// The view of the last recorded vote, in whichever epoch, counted in the same way.
     recorded_view: u64,
@@ -87,12 +89,12 @@ pub struct RejoinCheck {
     final_views: VecDeque<(SystemTime, u64)>,
     /// The newest signature of its own that it has been shown.
     own: Step,
-    takeover_key: TakeoverKey,
-    /// The view of the highest takeover of its own that each peer has shown.
+    incarnation_key: IncarnationKey,
+    /// The view of the highest incarnation of its own that each peer has shown.
     shown: BTreeMap<Participant, u64>,
     /// The view of the one that it must announce before it votes, once it knows that.
     announced: Option<u64>,
-    /// The takeover that enough peers had saved when it last began to count those that vote.
+    /// The incarnation that enough peers had saved when it last began to count those that vote.
     counted_after: Option<u64>,
 }
 
@@ -116,8 +118,8 @@ pub struct Decision {
 /// What this server's own disk says.
 struct Remembered {
     record: VoteRecord,
-    /// The view of the highest takeover that this folder has announced, or has doubted its record for.
-    takeover: Option<u64>,
+    /// The view of the highest incarnation that this folder has announced, or has doubted its record for.
+    incarnation: Option<u64>,
     vote: Option<Step>,
     /// What the record became for that vote.
     record_of_vote: Step,
@@ -135,33 +137,33 @@ struct Answer {
 impl RejoinCheck {
     /// `journal` has read this server's journal, and nothing else.
     pub fn new(
-        seat: &ConsensusContext,
+        consensus_context: &ConsensusContext,
         journal: &VoteTracker,
         record: VoteRecord,
-        takeover: Option<u64>,
+        incarnation: Option<u64>,
         promised_view: u64,
         rule: RestartRule,
         now: SystemTime,
     ) -> Self {
-        let me = Participant::new(seat.number.into());
+        let me = Participant::new(consensus_context.number.into());
         let (highest, finalized, _, vote) = journal.last_votes_of(me);
         let disk = Remembered {
             record,
-            takeover,
+            incarnation,
             vote: vote.as_ref().map(Signed::step),
             record_of_vote: vote.as_ref().map(record_for).unwrap_or_default(),
             promised_view,
             highest_view: highest.map_or(0, |certificate| certificate.step().view),
-            snapshot_view: view_of(seat.anchor.as_ref()),
+            snapshot_view: view_of(consensus_context.anchor.as_ref()),
         };
         Self {
-            scheme: seat.scheme.clone(),
+            scheme: consensus_context.scheme.clone(),
             me,
             rule,
-            has_clearance: seat.has_clearance,
-            patience: millis(seat.timing.silence_timeout_ms),
-            is_handed_over: seat.handover.has_voted,
-            views_before: seat.epoch.views_before(),
+            has_clearance: consensus_context.has_clearance,
+            patience: millis(consensus_context.timing.silence_timeout_ms),
+            is_handed_over: consensus_context.handover.has_voted,
+            views_before: consensus_context.epoch.views_before(),
             recorded_view: 0,
             disk,
             second_history: None,
@@ -174,10 +176,10 @@ impl RejoinCheck {
             first_final_view: 0,
             highest_view: 0,
             last_news: now,
-            finalized: finalized.into_iter().chain(seat.anchor.clone()).max_by_key(Viewable::view),
+            finalized: finalized.into_iter().chain(consensus_context.anchor.clone()).max_by_key(Viewable::view),
             final_views: VecDeque::new(),
             own: Step::default(),
-            takeover_key: seat.takeover_key,
+            incarnation_key: consensus_context.incarnation_key,
             shown: BTreeMap::new(),
             announced: None,
             counted_after: None,
@@ -208,7 +210,7 @@ impl RejoinCheck {
         self.recorded_view = view;
     }
 
-    /// An operator has vouched for a journal whose last vote is in `view`. No takeover up to that view is another folder's.
+    /// An operator has vouched for a journal whose last vote is in `view`. No incarnation up to that view is another folder's.
     pub fn note_vouching(&mut self, view: u64) {
         self.vouched_view = Some(self.views_before + view);
     }
@@ -271,33 +273,34 @@ impl RejoinCheck {
             || self.final_views.front().is_some_and(|&(heard, view)| heard + LAG_TIME_MAX <= now && logged > view)
     }
 
-    /// Takes in the takeover that a peer holds for this server, before the rest of its answer. Returns whether that has
+    /// Takes in the incarnation that a peer holds for this server, before the rest of its answer. Returns whether that has
     /// just put the record in doubt, which the caller must make durable.
-    pub fn hear_takeover(&mut self, peer: Participant, takeover: Option<Takeover>) -> bool {
-        let Some(view) = self.takeover_key.check(takeover) else { return false };
+    pub fn hear_incarnation(&mut self, peer: Participant, incarnation: Option<Incarnation>) -> bool {
+        let Some(view) = self.incarnation_key.check(incarnation) else { return false };
         let shown = self.shown.entry(peer).or_default();
         *shown = view.max(*shown);
-        self.weigh_takeover(view)
+        self.weigh_incarnation(view)
     }
 
-    /// The same for the takeover in this server's row of `troth_servers`.
-    pub fn read_takeover(&mut self, committed: u64) -> bool {
-        let is_replaced = self.weigh_takeover(committed);
-        self.disk.takeover = self.disk.takeover.max(Some(committed));
+    /// The same for the incarnation in this server's row of `troth_servers`.
+    pub fn read_incarnation(&mut self, committed: u64) -> bool {
+        let is_replaced = self.weigh_incarnation(committed);
+        self.disk.incarnation = self.disk.incarnation.max(Some(committed));
         is_replaced
     }
 
-    fn weigh_takeover(&mut self, view: u64) -> bool {
+    fn weigh_incarnation(&mut self, view: u64) -> bool {
         if self.second_history.is_some() {
-            // A backup may be older than any takeover. This one is saved as known, so that it causes no doubt later.
+            // A backup may be older than any incarnation. This one is saved as known, so that it causes no doubt later.
             return false;
         }
         // A folder that has lost its record has to learn from its peers which history this is.
-        if let Some(vouched_view) = self.vouched_view.filter(|&vouched_view| view_of_takeover(view) <= vouched_view) {
-            self.disk.takeover = self.disk.takeover.max(Some(takeover_at(vouched_view, Some(view))));
+        if let Some(vouched_view) = self.vouched_view.filter(|&vouched_view| view_of_incarnation(view) <= vouched_view)
+        {
+            self.disk.incarnation = self.disk.incarnation.max(Some(incarnation_at(vouched_view, Some(view))));
         }
         // One that this folder knows of has put it in doubt before, so an operator has vouched for it since.
-        let is_known = self.disk.takeover.max(self.announced) >= Some(view);
+        let is_known = self.disk.incarnation.max(self.announced) >= Some(view);
         let is_replaced = !is_known && matches!(self.disk.record, VoteRecord::Last(_));
         if is_replaced {
             tracing::warn!(
@@ -310,25 +313,25 @@ impl RejoinCheck {
         is_replaced
     }
 
-    /// The highest takeover that it knows of. The caller must make its view durable, before it tells any peer and before it votes.
-    pub fn takeover(&mut self) -> Option<Takeover> {
+    /// The highest incarnation that it knows of. The caller must make its view durable, before it tells any peer and before it votes.
+    pub fn incarnation(&mut self) -> Option<Incarnation> {
         let has_record = !self.is_in_doubt();
-        let known = self.shown.values().copied().max().max(self.disk.takeover);
+        let known = self.shown.values().copied().max().max(self.disk.incarnation);
         // Another folder may have been vouched for with the same record, so it first hears whether that has taken over.
         let follows_a_word = self.may_follow_a_word() && self.answers.len() >= self.answers_needed();
         let must_announce =
             if has_record { self.second_history.is_some() || follows_a_word } else { self.knows_its_past() };
-        // It never shares a takeover with another folder, since each would then take it for its own.
+        // It never shares an incarnation with another folder, since each would then take it for its own.
         if must_announce && (self.announced.is_none() || self.announced < known) {
             let bound = if self.is_in_doubt() { self.lost_votes_bound() } else { EMPTY_VIEWS };
-            let next =
-                takeover_at(self.views_before + bound, known).max(known.map_or(0, |number| number.saturating_add(1)));
+            let next = incarnation_at(self.views_before + bound, known)
+                .max(known.map_or(0, |number| number.saturating_add(1)));
             self.announced = Some(self.second_history_date.map_or(next, |date| in_later_history(next, date)));
         }
-        Some(self.takeover_key.announce(self.announced.max(known)?))
+        Some(self.incarnation_key.announce(self.announced.max(known)?))
     }
 
-    /// Whether, if it must announce a takeover, so many peers have saved it that every start will hear an honest one.
+    /// Whether, if it must announce an incarnation, so many peers have saved it that every start will hear an honest one.
     ///
     /// A server that was vouched for must go on while f peers are down, so it waits only for the rest of a quorum. That
     /// is one too few if there are exactly 3f + 1 servers.
@@ -342,7 +345,7 @@ impl RejoinCheck {
         self.announced.map_or(has_record && !self.may_follow_a_word(), is_held)
     }
 
-    /// Returns true once for each takeover, when enough peers have saved it. The caller must then ignore all answers to
+    /// Returns true once for each incarnation, when enough peers have saved it. The caller must then ignore all answers to
     /// earlier questions. An original that still runs had its [lease](super::lease) until now, so M must be found again.
     pub fn begins_again(&mut self) -> bool {
         let begins = self.is_in_doubt() && self.has_announced() && self.counted_after != self.announced;
@@ -358,7 +361,7 @@ impl RejoinCheck {
         self.announced.is_some() && !self.has_announced()
     }
 
-    /// Whose answers a suspect still needs, to find M or to see that its takeover has been saved. A second history needs some too.
+    /// Whose answers a suspect still needs, to find M or to see that its incarnation has been saved. A second history needs some too.
     pub fn wait(&self) -> Option<Wait> {
         self.wait_for_answers().or_else(|| self.wait_for_holders()).or_else(|| self.wait_for_later_data())
     }
@@ -514,9 +517,9 @@ impl RejoinCheck {
         self.scheme.participants().len() - 1
     }
 
-    /// A start on an operator's word raises the known takeover to the last vote's view, so this holds until a later vote.
+    /// A start on an operator's word raises the known incarnation to the last vote's view, so this holds until a later vote.
     fn may_follow_a_word(&self) -> bool {
-        let taken_over_at = self.disk.takeover.filter(|&number| !is_of_candidate(number)).map(view_of_takeover);
+        let taken_over_at = self.disk.incarnation.filter(|&number| !is_of_candidate(number)).map(view_of_incarnation);
         matches!(self.disk.record, VoteRecord::Last(_)) && taken_over_at >= Some(self.recorded_view)
     }
 }

@@ -6,7 +6,7 @@
 //! The record of a vote to finalize also covers the next view's vote to notarize, which therefore needs no sync here. A
 //! server that starts cannot tell whether it has cast that vote and lost it, so it notarizes nothing in its record's view.
 //!
-//! A [promise](super::seconding) is recorded beside the last vote, and is not journalled.
+//! A [promise](super::recovery_votes) is recorded beside the last vote, and is not journalled.
 
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::DecodeExt;

@@ -13,8 +13,8 @@ use tokio::sync::{mpsc, oneshot};
 use troth_model::Height;
 
 use super::{
+    scan::{BLOCKS, Part, Scan},
     section::{Extent, Values},
-    survey::{BLOCKS, Part, Survey},
 };
 use crate::{
     Error, Limits,
@@ -77,10 +77,10 @@ impl LogLayout {
 impl<E: Context> Archives<E> {
     /// It finds the intact blocks behind any damage, and cuts nothing off.
     pub async fn open(runtime: &E, layout: &LogLayout) -> Result<Self, Error> {
-        let mut survey = Survey::new(runtime, layout);
+        let mut scan = Scan::new(runtime, layout);
         let mut log = Self { blocks: Vec::new(), certificates: Vec::new(), chain: layout.chain.clone(), end: 0 };
-        for section in survey.sections().await.map_err(failed)? {
-            let [mut blocks, certificates] = survey.read(section, [usize::MAX; 2]).await.map_err(failed)?;
+        for section in scan.sections().await.map_err(failed)? {
+            let [mut blocks, certificates] = scan.read(section, [usize::MAX; 2]).await.map_err(failed)?;
             log.end = log.end.max(end_of(&blocks, &certificates));
             // The newest block stands for the whole log in a comparison, so it must not be a torn one.
             while log.blocks.iter().all(|later| later.extents.is_empty())

@@ -64,7 +64,7 @@ pub struct HedgeWatch {
 
 pub struct Hedge<C> {
     clock: Arc<C>,
-    seat: ConsensusContext,
+    consensus_context: ConsensusContext,
     proposal_buffer: ProposalBuffer,
     lacks: mpsc::Receiver<Lack>,
     asked: Asked,
@@ -80,14 +80,14 @@ pub struct HedgeReceiver<R> {
 /// `clock` is the stretched one.
 pub fn hedge<C: Clock, R>(
     clock: C,
-    seat: &ConsensusContext,
+    consensus_context: &ConsensusContext,
     proposal_buffer: ProposalBuffer,
     network: R,
 ) -> (HedgeWatch, Hedge<C>, HedgeReceiver<R>) {
     let (clock, asked, (sender, lacks)) = (Arc::new(clock), Asked::default(), mpsc::channel(QUEUED_MAX));
     let hedge = Hedge {
         clock: clock.clone(),
-        seat: seat.clone(),
+        consensus_context: consensus_context.clone(),
         proposal_buffer: proposal_buffer.clone(),
         lacks,
         asked: asked.clone(),
@@ -98,7 +98,7 @@ pub fn hedge<C: Clock, R>(
 
 impl<C: Clock> Hedge<C> {
     pub async fn run(mut self, log: Mailbox, mut to_peers: impl Sender<PublicKey = PeerKey>) {
-        let wait = millis(self.seat.timing.round_timeout_ms) / WAITS_PER_TIMEOUT;
+        let wait = millis(self.consensus_context.timing.round_timeout_ms) / WAITS_PER_TIMEOUT;
         let mut rested = UNIX_EPOCH;
         while let Some((notarization, seen)) = self.lacks.recv().await {
             self.clock.sleep_until(seen + wait).await;
@@ -109,7 +109,7 @@ impl<C: Clock> Hedge<C> {
             tokio::select! {
                 biased;
                 () = self.fetch(notarization, &mut to_peers) => {}
-                () = self.clock.sleep(millis(self.seat.timing.fetch_timeout_ms)) => {}
+                () = self.clock.sleep(millis(self.consensus_context.timing.fetch_timeout_ms)) => {}
             }
             let took = self.clock.current().duration_since(began).unwrap_or_default();
             if took > wait {
@@ -119,7 +119,7 @@ impl<C: Clock> Hedge<C> {
     }
 
     async fn fetch(&self, notarization: Notarization<Scheme, Digest>, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
-        let ConsensusContext { chain, number, faults, .. } = &self.seat;
+        let ConsensusContext { chain, number, faults, .. } = &self.consensus_context;
         let (view, digest, own) = (notarization.view().get(), notarization.proposal.payload, usize::from(*number));
         let mut voters = Vec::from_iter(Certificate::Notarization(notarization).signers().into_iter().map(usize::from));
         voters.retain(|&voter| voter != own && voter != chain.leader_number(view));

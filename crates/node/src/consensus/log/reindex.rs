@@ -14,8 +14,8 @@ use commonware_utils::sequence::U64;
 
 use super::{
     archives::{LogLayout, failed},
+    scan::{BLOCKS, CERTIFICATES, Part, Scan},
     section::{self, Entry},
-    survey::{BLOCKS, CERTIFICATES, Part, Survey},
 };
 use crate::Error;
 
@@ -34,12 +34,12 @@ struct Section {
 pub async fn reindex<E: Context>(runtime: &E, layout: &LogLayout) -> Result<(), Error> {
     let mut block_marks = SyncMarks::open(runtime, layout, BLOCKS).await?;
     let mut certificate_marks = SyncMarks::open(runtime, layout, CERTIFICATES).await?;
-    let (mut survey, mut rechecked) = (Survey::new(runtime, layout), RECHECKED_ENTRIES);
+    let (mut scan, mut rechecked) = (Scan::new(runtime, layout), RECHECKED_ENTRIES);
     let mut has_later_blocks = false;
-    for number in survey.sections().await.map_err(failed)? {
+    for number in scan.sections().await.map_err(failed)? {
         let marks = [block_marks.of(number), certificate_marks.of(number)];
         let believed = marks.map(|mark| mark.saturating_sub(rechecked));
-        let mut parts = survey.read(number, believed).await.map_err(failed)?;
+        let mut parts = scan.read(number, believed).await.map_err(failed)?;
         let section = Section { number, has_later_blocks };
         has_later_blocks |= !parts[0].held.is_empty();
         rechecked = rechecked.saturating_sub(parts[0].held.len());
@@ -49,10 +49,10 @@ pub async fn reindex<E: Context>(runtime: &E, layout: &LogLayout) -> Result<(), 
         // A repair below a mark clears it, and the engine then checks every value.
         if parts.iter().zip(marks).any(|(part, mark)| kept_by_engine(part) < mark) {
             drop(parts);
-            parts = survey.read(number, [0; 2]).await.map_err(failed)?;
+            parts = scan.read(number, [0; 2]).await.map_err(failed)?;
         }
         let [blocks, certificates] = parts;
-        if let Some(height) = survey.misplaced(&blocks).await.map_err(failed)? {
+        if let Some(height) = scan.misplaced(&blocks).await.map_err(failed)? {
             let height = layout.chain.base.0 + height;
             return Err(failed(format!("it holds another block in the place of block {height}")));
         }

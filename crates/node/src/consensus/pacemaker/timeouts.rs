@@ -55,7 +55,7 @@ pub struct Timeouts {
     round_trip: Arc<dyn Fn() -> Duration + Send + Sync>,
     sync_time_of: Arc<dyn Fn(&PeerKey) -> Duration + Send + Sync>,
     can_date_block: Arc<dyn Fn() -> bool + Send + Sync>,
-    seat: Arc<ConsensusContext>,
+    consensus_context: Arc<ConsensusContext>,
     rounds: Arc<Mutex<Rounds>>,
 }
 
@@ -76,19 +76,20 @@ struct Rounds {
 
 impl Timeouts {
     /// `clock` must not be stretched.
-    pub fn new(clock: impl WallClock, seat: ConsensusContext) -> Self {
-        let rounds = Rounds::new(millis(seat.timing.round_timeout_ms), seat.faults, clock.current());
+    pub fn new(clock: impl WallClock, consensus_context: ConsensusContext) -> Self {
+        let rounds =
+            Rounds::new(millis(consensus_context.timing.round_timeout_ms), consensus_context.faults, clock.current());
         let clock = Arc::new(clock);
         let round_trip = {
-            let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
+            let (clock, clock_check) = (clock.clone(), consensus_context.clock_check.clone());
             move || clock_check.honest_round_trip(&*clock)
         };
         let sync_time_of = {
-            let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
+            let (clock, clock_check) = (clock.clone(), consensus_context.clock_check.clone());
             move |peer: &PeerKey| clock_check.sync_time_of(peer, &*clock)
         };
         let can_date_block = {
-            let (clock, clock_check) = (clock.clone(), seat.clock_check.clone());
+            let (clock, clock_check) = (clock.clone(), consensus_context.clock_check.clone());
             move || clock_check.can_date_block(&*clock)
         };
         Self {
@@ -96,21 +97,21 @@ impl Timeouts {
             round_trip: Arc::new(round_trip),
             sync_time_of: Arc::new(sync_time_of),
             can_date_block: Arc::new(can_date_block),
-            seat: Arc::new(seat),
+            consensus_context: Arc::new(consensus_context),
             rounds: Arc::new(rounds.into()),
         }
     }
 
     /// Call this regularly, since a round can become futile at any moment.
     pub fn check_round(&self, own_sync_time: Duration) {
-        self.seat.clock_check.note_own_sync_time(own_sync_time);
+        self.consensus_context.clock_check.note_own_sync_time(own_sync_time);
         let rounds = &mut *self.rounds.lock();
         rounds.own_sync_time = own_sync_time;
         self.apply(rounds);
     }
 
     fn apply(&self, rounds: &mut Rounds) {
-        let ConsensusContext { dilation, routes, chain, .. } = &*self.seat;
+        let ConsensusContext { dilation, routes, chain, .. } = &*self.consensus_context;
         rounds.is_futile |= routes.is_absent(chain.leader_number(rounds.view + 1)) || !(self.can_date_block)();
         let for_disks = rounds.percent_for(self.quorums_sync_time(rounds.own_sync_time) * SYNCS_PER_TIMEOUT);
         dilation.set(if rounds.is_futile { Dilation::NONE } else { rounds.percent.max(for_disks) }, &*self.clock);
@@ -118,7 +119,7 @@ impl Timeouts {
 
     /// The sync time of the slowest disk that a quorum needs, among the validators that are present.
     fn quorums_sync_time(&self, own: Duration) -> Duration {
-        let ConsensusContext { routes, chain, faults, key, .. } = &*self.seat;
+        let ConsensusContext { routes, chain, faults, key, .. } = &*self.consensus_context;
         let present = chain.servers.iter().enumerate().filter(|&(number, _)| routes.is_present(number));
         let mut times =
             Vec::from_iter(present.map(|(_, peer)| if peer == key { own } else { (self.sync_time_of)(peer) }));
@@ -258,13 +259,13 @@ mod tests {
         assert_eq!(percentages[29..], [100; 19]);
     }
 
-    fn seat(seed: u8) -> ConsensusContext {
+    fn consensus_context(seed: u8) -> ConsensusContext {
         let key = SecretKey::from_seed([seed; 32]);
         ConsensusContext::new(&crate::Epoch::first(&founding()), &key, Timing::default(), Limits::default()).unwrap()
     }
 
     fn notarization(view: u64) -> Notarization<Scheme, Digest> {
-        let schemes = [1, 2, 3].map(|seed| seat(seed).scheme.open_above(0));
+        let schemes = [1, 2, 3].map(|seed| consensus_context(seed).scheme.open_above(0));
         let proposal = Proposal::new(Round::new(Epoch::zero(), View::new(view)), View::zero(), Digest([0; 32]));
         let votes = schemes.each_ref().map(|scheme| Notarize::sign(scheme, proposal.clone()).unwrap());
         Notarization::from_notarizes(&schemes[0], NonEmpty::try_new(votes.iter()).unwrap(), &Sequential).unwrap()
@@ -275,19 +276,19 @@ mod tests {
         for (own_ms, peers_ms, percent) in
             [(0, [u32::MAX, 0, 0], 100), (500, [0; 3], 100), (500, [0, u32::MAX, 0], 400)]
         {
-            let seat = Arc::new(seat(1));
-            let peers = seat.chain.servers.iter().filter(|&peer| *peer != seat.key).cloned();
+            let consensus_context = Arc::new(consensus_context(1));
+            let peers = consensus_context.chain.servers.iter().filter(|&peer| *peer != consensus_context.key).cloned();
             let reports = std::collections::BTreeMap::from_iter(peers.zip(peers_ms.map(millis)));
             let timeouts = Timeouts {
                 clock: Arc::new(|| SystemTime::UNIX_EPOCH),
                 round_trip: Arc::new(Duration::default),
                 sync_time_of: Arc::new(move |peer| reports[peer]),
                 can_date_block: Arc::new(|| true),
-                seat: seat.clone(),
+                consensus_context: consensus_context.clone(),
                 rounds: Arc::new(Rounds::new(millis(1000), 1, SystemTime::UNIX_EPOCH).into()),
             };
             timeouts.check_round(millis(own_ms));
-            assert_eq!(seat.dilation.percent(), percent);
+            assert_eq!(consensus_context.dilation.percent(), percent);
         }
     }
 
@@ -296,15 +297,15 @@ mod tests {
     fn a_faulty_leader_cannot_pass_a_part_of_its_round_off_as_the_next_leaders() {
         let now = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
         let clock = now.clone();
-        let seat = Arc::new(seat(1));
-        let dilation = seat.dilation.clone();
+        let consensus_context = Arc::new(consensus_context(1));
+        let dilation = consensus_context.dilation.clone();
         let rounds = Arc::new(Rounds::new(millis(1000), 3, *now.lock()).into());
         let mut timeouts = Timeouts {
             clock: Arc::new(move || *clock.lock()),
             round_trip: Arc::new(Duration::default),
             sync_time_of: Arc::new(|_| Duration::ZERO),
             can_date_block: Arc::new(|| true),
-            seat,
+            consensus_context,
             rounds,
         };
         for view in 1..=100 {

@@ -72,10 +72,10 @@ impl Engines {
         hooks: Hooks,
     ) -> Handle<()> {
         let (epoch, key) = (crate::Epoch::first(&founding()), SecretKey::from_seed([server as u8 + 1; 32]));
-        let seat = ConsensusContext::new(&epoch, &key, Timing::default(), Limits::default()).unwrap();
+        let consensus_context = ConsensusContext::new(&epoch, &key, Timing::default(), Limits::default()).unwrap();
         let application = &self.applications[server];
         let config = simplex::Config {
-            scheme: seat.scheme.open_above(hooks.silent_through),
+            scheme: consensus_context.scheme.open_above(hooks.silent_through),
             elector: RoundRobin::<Blake3>::default(),
             blocker: application.clone(),
             automaton: application.clone(),
@@ -89,7 +89,7 @@ impl Engines {
             floor: simplex::Floor::Genesis(Digest([0; 32])),
             replay_buffer: SMALL_BUFFER_BYTES,
             write_buffer: SMALL_BUFFER_BYTES,
-            page_cache: seat.pages,
+            page_cache: consensus_context.pages,
             leader_timeout: millis(50),
             certification_timeout: millis(100),
             timeout_retry: millis(50),
@@ -101,8 +101,8 @@ impl Engines {
         };
         let [votes, certificates, fetches] = self.channels.each_ref().map(|inboxes| {
             let (inbox, receiver) = mpsc::unbounded_channel();
-            inboxes.lock().insert(seat.key.clone(), inbox);
-            (Outbox { from: seat.key.clone(), to: Vec::new(), inboxes: inboxes.clone() }, Inbox(receiver))
+            inboxes.lock().insert(consensus_context.key.clone(), inbox);
+            (Outbox { from: consensus_context.key.clone(), to: Vec::new(), inboxes: inboxes.clone() }, Inbox(receiver))
         });
         let to_voters = RecordingSender::new(votes.0, VoteRecord::Missing, move |vote| {
             vote.inspect(|vote| (hooks.record)(vote.view));

@@ -208,19 +208,19 @@ fn a_chmod_after_a_reboot_needs_no_note_and_no_note_lets_it_hide_a_rename() {
 }
 
 #[test]
-fn a_candidates_takeover_outlasts_a_crash_and_neither_a_reboot_nor_a_vote() {
+fn a_candidates_incarnation_outlasts_a_crash_and_neither_a_reboot_nor_a_vote() {
     let root = founded();
     root.reboot();
     let first = open(&root).prepare_for_admission(None).unwrap();
-    assert_eq!([open(&root).drawn_takeover, open(&root).prepare_for_admission(first).unwrap()], [first; 2]);
+    assert_eq!([open(&root).drawn_incarnation, open(&root).prepare_for_admission(first).unwrap()], [first; 2]);
     root.reboot();
     assert!(open(&root).prepare_for_admission(first).unwrap() > first);
     root.reboot();
     let mut voted = open(&root);
-    let (second, _) = (voted.takeover(), voted.prepare_for_admission(first).unwrap());
-    assert_eq!([None, first, second].map(|row| open(&root).has_committed_takeover(row)), [false, true, false]);
+    let (second, _) = (voted.incarnation(), voted.prepare_for_admission(first).unwrap());
+    assert_eq!([None, first, second].map(|row| open(&root).has_committed_incarnation(row)), [false, true, false]);
     let of_candidate = snapshot(&root);
     run(&root, &[1]);
     roll_back(&root, &of_candidate);
-    assert_eq!(open(&root).drawn_takeover, None);
+    assert_eq!(open(&root).drawn_incarnation, None);
 }

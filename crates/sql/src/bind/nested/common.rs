@@ -119,9 +119,9 @@ impl Binder<'_> {
         }
         let is_linear = matches!(&step.relation, Relation::Select(block) if block.plan.aggregation.is_none() && !block.picks_rows() && reads_newest(&block.from));
         if recursions > 1 || !is_linear || operator.kind != SetKind::Union {
-            let mend =
+            let hint =
                 "name it once, in the FROM after UNION, without aggregates, and not on the optional side of a join";
-            return Err(written.span.unsupported("this query cannot recurse like this", mend));
+            return Err(written.span.unsupported("this query cannot recurse like this", hint));
         }
         self.type_literals(written, &mut step, &first.headings)?;
         for (wanted, found) in first.headings.iter().zip(&step.headings) {

@@ -88,13 +88,13 @@ impl Mentions {
     }
 
     fn check_all(&self) -> Checked<()> {
-        let mend = "write the same AS OF here, or compare versions with FOR SYSTEM_TIME ALL";
+        let hint = "write the same AS OF here, or compare versions with FOR SYSTEM_TIME ALL";
         for Mention { table, span, shows_all_versions } in &self.undated {
             if self.has_dated_view && !self.has_as_of {
-                return Err(span.unsupported("a query shows one moment, and a view in it has AS OF", mend));
+                return Err(span.unsupported("a query shows one moment, and a view in it has AS OF", hint));
             } else if !shows_all_versions && self.dated.contains(table) {
                 return Err(
-                    span.unsupported("a query shows one moment, and this table has AS OF elsewhere in it", mend)
+                    span.unsupported("a query shows one moment, and this table has AS OF elsewhere in it", hint)
                 );
             }
         }

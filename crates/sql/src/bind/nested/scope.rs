@@ -69,9 +69,9 @@ impl Scope {
         match found[..] {
             [column] => return Ok(Some(column.clone())),
             [one, other] => {
-                let mend = format!("write {}.{text} or {}.{text}, or rename one", one.table, other.table);
+                let hint = format!("write {}.{text} or {}.{text}, or rename one", one.table, other.table);
                 return Err(span
-                    .mistake(format!("more than one table has a column `{text}`"), mend)
+                    .mistake(format!("more than one table has a column `{text}`"), hint)
                     .of(ErrorKind::AmbiguousColumn));
             }
             _ if table.is_some() && self.of_table(table).next().is_some() => return Err(self.no_column(table, name)),
@@ -87,9 +87,9 @@ impl Scope {
     fn no_column(&self, table: Option<&Name>, Name { text, span }: &Name) -> Mistake {
         let known =
             self.of_table(table).filter(|column| column.reach != Reach::ByName).map(|column| &*column.heading.name);
-        let mend =
+        let hint =
             if self.columns.is_empty() { "put text in single quotes, or add FROM".into() } else { one_of(known) };
-        span.mistake(format!("there is no column `{text}`"), mend).of(ErrorKind::UnknownColumn)
+        span.mistake(format!("there is no column `{text}`"), hint).of(ErrorKind::UnknownColumn)
     }
 
     fn no_table(&self, Name { text, span }: &Name) -> Mistake {

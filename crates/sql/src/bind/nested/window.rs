@@ -22,8 +22,8 @@ const NAMED_WINDOWS_MAX: usize = 32;
 
 pub fn forbid(formula: &Formula, span: Span) -> Checked<()> {
     if formula.has_window() {
-        let mend = "use it in a select list or in ORDER BY, and put a query around that one to go on with it";
-        return Err(span.mistake("a window function cannot be used here", mend).of(ErrorKind::Grouping));
+        let hint = "use it in a select list or in ORDER BY, and put a query around that one to go on with it";
+        return Err(span.mistake("a window function cannot be used here", hint).of(ErrorKind::Grouping));
     }
     Ok(())
 }

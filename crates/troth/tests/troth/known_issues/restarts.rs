@@ -64,10 +64,10 @@ fn a_backup_restarts_a_network_whose_validators_have_left() {
     assert_eq!(restored.code, 0, "G6: {}", restored.stderr);
 }
 
-/// Its takeover is later than the last vote in its `data`, and `voted`, which knew of it, is lost.
+/// Its incarnation is later than the last vote in its `data`, and `voted`, which knew of it, is lost.
 #[test]
 #[should_panic(expected = "K20:")]
-fn a_vouching_covers_the_validators_own_last_takeover() {
+fn a_vouching_covers_the_validators_own_last_incarnation() {
     let mut site = Site::openhand(4);
     site.kill([3]);
     shell(&site, "cp -a net/server-3/data data");

@@ -44,9 +44,9 @@ fn layout() -> LogLayout {
 fn history(edit: impl Fn(&mut Head)) -> History {
     let epoch = crate::Epoch::first(&founding());
     let schemes = [1, 2, 3].map(|seed| {
-        let seat =
+        let consensus_context =
             ConsensusContext::new(&epoch, &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default());
-        seat.unwrap().scheme.open_above(0)
+        consensus_context.unwrap().scheme.open_above(0)
     });
     let (chain, mut parent) = (layout().chain, Hash::default());
     let make = |height| {

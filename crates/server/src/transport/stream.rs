@@ -1,0 +1,198 @@
+//! A client's socket with its TLS session, if it has one. It holds no buffer between requests, and makes one system call
+//! to read a usual request and one to send its reply.
+
+use futures::poll;
+use socket2::SockRef;
+use std::{
+    io::{self, ErrorKind, Read, Write},
+    pin::pin,
+    task::Poll,
+};
+use tokio::{
+    io::{AsyncWriteExt, Interest},
+    net::TcpStream,
+    task::coop::consume_budget,
+};
+use troth_model::Nonce;
+
+use super::tls::{Acceptor, Session};
+
+const READ_BYTES: usize = 8 << 10;
+
+pub struct Stream {
+    socket: TcpStream,
+    session: Option<Box<Session>>,
+    /// Plaintext, of which the first `consumed` bytes have been used.
+    received: Vec<u8>,
+    consumed: usize,
+    /// Whether the socket may hold bytes that the runtime will not announce again.
+    is_readable: bool,
+}
+
+/// A stream on its way to another thread. No runtime watches it.
+pub struct Detached {
+    socket: std::net::TcpStream,
+    session: Option<Box<Session>>,
+}
+
+impl Detached {
+    /// This thread's runtime announces whatever has arrived meanwhile.
+    pub fn attach(self) -> io::Result<Stream> {
+        Ok(Stream { session: self.session, ..Stream::new(TcpStream::from_std(self.socket)?) })
+    }
+}
+
+impl Stream {
+    /// `socket` must have just been accepted on this thread, so that the runtime has not yet looked at it.
+    pub fn new(socket: TcpStream) -> Self {
+        // The runtime guesses that a new socket is readable.
+        forget_readiness(&socket);
+        Self { socket, session: None, received: Vec::new(), consumed: 0, is_readable: false }
+    }
+
+    pub fn detach(self) -> io::Result<Detached> {
+        assert!(self.received().is_empty(), "a stream moves only between requests");
+        Ok(Detached { socket: self.socket.into_std()?, session: self.session })
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    /// Runs the whole TLS handshake, if `acceptor` has one. It calls `on_nonce` as soon as the client has announced one.
+    /// It calls `note_buffer` before it first waits with a part of a message in hand, which a usual handshake never does.
+    pub async fn handshake(
+        &mut self,
+        acceptor: &Acceptor,
+        mut on_nonce: impl FnMut(Nonce),
+        note_buffer: impl FnOnce(),
+    ) -> io::Result<()> {
+        let mut note_buffer = Some(note_buffer);
+        let mut note_buffer = move || note_buffer.take().map_or((), |note| note());
+        self.session = acceptor.config().map(Session::new).transpose()?.map(Box::new);
+        while self.session.as_ref().is_some_and(|session| session.is_handshaking()) {
+            if self.buffer_bytes() > 0 {
+                note_buffer();
+            }
+            self.receive_noting(&mut on_nonce).await?;
+            let outgoing = self.session.as_mut().map(|session| session.take_outgoing()).unwrap_or_default();
+            let mut sending = pin!(self.socket.write_all(&outgoing));
+            match poll!(&mut sending) {
+                Poll::Ready(sent) => sent?,
+                Poll::Pending => {
+                    note_buffer();
+                    sending.await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The plaintext that has arrived and has not been consumed.
+    pub fn received(&self) -> &[u8] {
+        &self.received[self.consumed..]
+    }
+
+    pub fn consume(&mut self, bytes: usize) {
+        self.consumed += bytes;
+        if self.consumed == self.received.len() {
+            self.received = Vec::new();
+            self.consumed = 0;
+        }
+    }
+
+    /// The memory that its buffers take now.
+    pub fn buffer_bytes(&self) -> usize {
+        self.received.capacity() + self.session.as_ref().map_or(0, |session| session.buffer_bytes())
+    }
+
+    /// Waits until the client has sent something, but does not read it. It fails if the client has hung up.
+    pub async fn readable(&mut self) -> io::Result<()> {
+        self.received.drain(..self.consumed);
+        self.received.shrink_to_fit();
+        self.consumed = 0;
+        if self.is_readable { Ok(()) } else { self.next_event().await }
+    }
+
+    /// Waits until the client has closed either half of the connection. It makes no system call.
+    pub async fn hung_up(&mut self) -> io::Error {
+        loop {
+            if let Err(error) = self.next_event().await {
+                return error;
+            }
+        }
+    }
+
+    /// Reads what is known to have arrived, and never waits.
+    pub fn receive_now(&mut self) -> io::Result<()> {
+        if self.is_readable { self.read(drop).map(drop) } else { Ok(()) }
+    }
+
+    /// Waits for bytes and reads them. That adds nothing to [`Self::received`] if it brings only a part of a TLS record.
+    pub async fn receive(&mut self) -> io::Result<()> {
+        self.receive_noting(drop).await
+    }
+
+    async fn receive_noting(&mut self, mut on_nonce: impl FnMut(Nonce)) -> io::Result<()> {
+        // A client that never stops sending must not keep the thread.
+        consume_budget().await;
+        loop {
+            self.readable().await?;
+            if self.read(&mut on_nonce)? {
+                return Ok(());
+            }
+        }
+    }
+
+    pub async fn send(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
+        if let Some(session) = &mut self.session {
+            bytes = session.encrypt(&bytes)?;
+        }
+        self.socket.write_all(&bytes).await
+    }
+
+    /// Reads from the socket once, and returns whether it had anything.
+    fn read(&mut self, on_nonce: impl FnOnce(Nonce)) -> io::Result<bool> {
+        let mut socket = &*SockRef::from(&self.socket);
+        let mut buffer = [0; READ_BYTES];
+        let read = socket.read(&mut buffer);
+        // A read that does not fill the buffer has emptied the socket, so no further call need find that out.
+        self.is_readable = matches!(read, Ok(READ_BYTES));
+        let incoming = match read {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            read => &buffer[..read?],
+        };
+        let Some(session) = &mut self.session else {
+            self.received.extend_from_slice(incoming);
+            return Ok(true);
+        };
+        let decrypted = session.decrypt(incoming, &mut self.received);
+        if decrypted.is_err() {
+            // The alert only tells the client why its connection closes, so it is not worth a wait.
+            let _ = socket.write(&session.take_outgoing());
+        }
+        if let Some(nonce) = decrypted? {
+            on_nonce(nonce);
+        }
+        Ok(true)
+    }
+
+    /// Takes the runtime's next announcement that bytes have arrived, or that the client has hung up.
+    async fn next_event(&mut self) -> io::Result<()> {
+        if self.socket.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(ErrorKind::ConnectionAborted.into());
+        }
+        forget_readiness(&self.socket);
+        self.is_readable = true;
+        Ok(())
+    }
+}
+
+/// Lets us wait for the runtime's next announcement without reading.
+fn forget_readiness(socket: &TcpStream) {
+    let _ = socket.try_io(Interest::READABLE, || Err::<(), _>(ErrorKind::WouldBlock.into()));
+}
+
+#[cfg(test)]
+mod tests;
