@@ -74,7 +74,7 @@ pub fn proposals() -> Vec<String> {
     let (new, old) = (TestChain::newcomer_key(1).public(), TYPED.0.server_keys()[0].public());
     let changes = [
         format!("ADD MEMBER 77 KEY '{new}' QUOTA 1 GB PLUS 25 MB PER DAY; DROP MEMBER 2; ALTER MEMBER 3 QUOTA 5 GB PLUS 1 MB PER DAY"),
-        format!("ADD SERVER '{new}'; DROP SERVER '{old}'; SET RULES 3"),
+        format!("ADD SERVER '{new}'; DROP SERVER '{old}'; SET RULES 4"),
         "CREATE TABLE t (id SERIAL PRIMARY KEY, gift INT REFERENCES gifts); ALTER TABLE gifts ADD note TEXT; DROP INDEX large".into(),
         "CREATE UNIQUE INDEX ON gifts (code); ALTER TABLE gifts ADD CHECK (amount < 5); ALTER TABLE gifts ALTER day SET NOT NULL".into(),
     ];

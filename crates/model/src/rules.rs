@@ -4,7 +4,7 @@
 //! alter a header, a block's validity or the catalogue of a schema file may change under a released version. That includes
 //! every price in work units, the choice of an index in execution, and the shape of a trie.
 //!
-//! Versions 1 and 2 are released and frozen. To change such a thing, add a field to [`Rules`], give these versions the behaviour
+//! Versions 1 to 3 are released and frozen. To change such a thing, add a field to [`Rules`], give these versions the behaviour
 //! that was released, and set it in the version that is not released yet. Code reads those fields, and never compares version numbers.
 
 /// One version of the rules. The catalogue names the version that its network runs.
@@ -126,7 +126,7 @@ impl Rules {
         ..*Self::V1
     };
 
-    /// Not released yet, so it may still change.
+    /// Released with Troth 0.2.1. Never change what it does.
     #[rustfmt::skip]
     pub const V3: &Self = &Self {
         version: 3,
@@ -139,8 +139,15 @@ impl Rules {
         ..*Self::V2
     };
 
+    /// Not released yet, so it may still change.
+    #[rustfmt::skip]
+    pub const V4: &Self = &Self {
+        version: 4,
+        ..*Self::V3
+    };
+
     /// Every version that this build can run, oldest first.
-    pub const ALL: &[&Self] = &[Self::V1, Self::V2, Self::V3];
+    pub const ALL: &[&Self] = &[Self::V1, Self::V2, Self::V3, Self::V4];
 
     /// New networks are founded under these.
     pub const NEWEST: &Self = Self::ALL[Self::ALL.len() - 1];
