@@ -1,3 +1,8 @@
+---
+area: clients
+summary: Each server has its own attempt and a share of the bytes; deadlines for whole answers and writes
+---
+
 # A costly cursor stays with its server
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: governance
+summary: A new key signs for its member and network; at most 1,000 for each member
+---
+
 # A grant needs proof of possession
 
 `GRANT KEY` took any sound public key. An independent review used that twice: a rival granted a staff phone's key before its own charity

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: A statement that was probably meant as `BEGIN` opens a transaction that cannot commit
+---
+
 # A refused BEGIN opens a failed transaction
 
 `troth sql` goes on after an error. An independent review ran `BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE …; ROLLBACK;`: the `BEGIN` was refused,

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: A review of ordering first; a halt, a starved state sync, and the servers that are left behind
+---
+
 # A stalled chain repeats its finalization, and other results of a review of ordering first
 
 An independent review read [the design](2027-01-05-order-first.md) against the five promises. It found no way to break the first four, and these faults in the fifth.

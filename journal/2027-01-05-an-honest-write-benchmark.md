@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Rows with real versions, the write path's cost for each row, and a run that is never lost; the figures of the store of pages
+---
+
 # An honest write benchmark
 
 **The problem.** Writes are what breaks the peak, and the store is about to be replaced to make them cheaper. An independent review found

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: What real clients saw under faults, over TLS, checked against each promise
+---
+
 # An independent check of the promises, after ordering first
 
 Consensus, the overload queue, the client's retries and the store's format all changed, and TLS was added. An independent reviewer, who wrote

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Kills and power losses aimed inside the new store's saves; the checker gains a limit on staleness
+---
+
 # An independent check on 12 machines: kills and power losses inside saves
 
 ## The problem

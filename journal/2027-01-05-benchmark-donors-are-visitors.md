@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Each donor connects, asks a few times and lingers; one budget of sockets; versions before height 0; where the load's CPU goes
+---
+
 # The benchmark's donors are visitors with connections of their own
 
 **The problem.** An independent review of the peak found the load kinder than real phones: it had no TLS, and shared a few open connections. The old `--visits` kept 2,000 clients on each

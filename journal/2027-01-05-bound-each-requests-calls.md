@@ -1,3 +1,8 @@
+---
+area: clients
+summary: A query calls each server once in an overload, and a client no longer looks for a quicker server; what each mechanism earns
+---
+
 # Bound each request's calls, and stay with one server
 
 ## The problem

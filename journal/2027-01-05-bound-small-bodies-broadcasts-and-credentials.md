@@ -1,3 +1,8 @@
+---
+area: overload
+summary: A review of the server's bounds; what was only estimated is measured, and three gaps are closed
+---
+
 # Small bodies, broadcasts and credentials are bounded too
 
 [The bounds on a server](2027-01-05-evict-the-slowest-and-hold-only-bytes.md) left four costs that were only estimated. An independent

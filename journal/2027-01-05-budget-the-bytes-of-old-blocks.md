@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Each peer may fetch 8 MB of old blocks a second, and its further requests are delayed before they are dropped
+---
+
 # Each peer has a budget of bytes for old blocks
 
 [An independent review](2027-01-05-bound-small-bodies-broadcasts-and-credentials.md) had one validator ask each peer for 64 blocks of 2.4 MB

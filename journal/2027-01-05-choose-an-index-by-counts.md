@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: An index is chosen by its key if that is plain, and otherwise by counts in the summaries
+---
+
 # Choose an index by its key if that is plain, and otherwise by counts
 
 **Decision.** A scan takes the index that was plainly made for it, judged from the schema alone. If there is none, each index is

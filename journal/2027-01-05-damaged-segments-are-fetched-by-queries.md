@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: A damaged segment is rebuilt from a verified query, and checked against its seal
+---
+
 # Damaged segments are fetched by ordinary queries
 
 One damaged page used to cost a whole state sync, and a quorum of the other servers.

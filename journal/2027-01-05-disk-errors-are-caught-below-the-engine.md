@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Errors of the block log's disk are caught by type below the consensus engine, and never taken for damage
+---
+
 # Errors of the block log's disk are caught below the consensus engine
 
 ## The problem

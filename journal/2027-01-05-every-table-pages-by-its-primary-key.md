@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Whole keys in summaries, and a limit on their length, so that no writer can stop state sync
+---
+
 # Every table pages by its primary key
 
 State sync reads each table page by page. If one page cannot be proven, no wiped validator and no new mirror ever starts again.

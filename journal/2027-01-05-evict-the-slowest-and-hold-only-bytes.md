@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Bounds on memory, connections and peer channels; state sync under attack; a search for costly requests
+---
+
 # A full server evicts its slowest client, and whatever waits is held as bytes
 
 ## The problem

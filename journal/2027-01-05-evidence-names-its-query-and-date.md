@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Saved answers show their query and the date of their rows; transaction ids have a checksum
+---
+
 # Saved evidence names its query and its date, and ids have a checksum
 
 In both findings of an independent review, every proof was true, and answered a question that the reader had not asked.

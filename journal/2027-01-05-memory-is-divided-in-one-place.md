@@ -1,3 +1,8 @@
+---
+area: storage
+summary: Each limit is a share of the container's memory; which capped servers were killed, and why
+---
+
 # Memory is divided in one place
 
 Each limit used to have its own rule, most of them only under 2 GiB, and nothing added them up. Now one function gives each a share of the

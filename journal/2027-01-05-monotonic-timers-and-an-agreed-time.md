@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Timers run on a monotonic clock, and blocks go by a time that a quorum of clocks has reached
+---
+
 # Timers run on a monotonic clock, and blocks go by a time that a quorum has reached
 
 ## The problem

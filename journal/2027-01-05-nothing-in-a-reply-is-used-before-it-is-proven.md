@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: The catalogue and each root are checked first; a server that hung a client is asked last; the search for costly replies
+---
+
 # Nothing in a reply is used before it is proven
 
 ## The problem

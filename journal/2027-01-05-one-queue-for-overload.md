@@ -1,3 +1,9 @@
+---
+area: overload
+summary: Nothing is refused; the newest work first, addresses in equal shares, and handshakes last; what each remaining mechanism earns
+replaces: overload.md, shares.md
+---
+
 # One queue for overload
 
 ## The problem

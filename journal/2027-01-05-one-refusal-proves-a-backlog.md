@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Validators sign which members they refuse, so a refused write takes one call; no note ends a query
+---
+
 # One refusal proves a backlog
 
 ## The problem

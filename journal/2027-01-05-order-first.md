@@ -1,3 +1,9 @@
+---
+area: consensus
+summary: Consensus orders transactions and never waits for execution; headers are signed afterwards
+replaces: speculative-states.md, previews.md
+---
+
 # Order first, then execute
 
 This design [won a comparison on twelve machines](2027-01-05-ordering-first-won-on-twelve-machines.md) against the earlier one, which is commit `a431065`.

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Both designs of consensus on separate machines, and the commit of the one that lost
+---
+
 # Ordering first won on twelve machines
 
 ## The question

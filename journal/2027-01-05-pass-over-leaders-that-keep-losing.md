@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: The proposals of up to f leaders are dropped at once; shuffled leaders and shorter timeouts did less
+---
+
 # Pass over leaders that keep losing their rounds
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Decimals, integer widths and dates with PostgreSQL's meaning; PostgreSQL as a second oracle
+---
+
 # PostgreSQL decides what a statement means
 
 ## The problem

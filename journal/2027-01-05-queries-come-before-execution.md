@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Large blocks run at a low priority while execution keeps up; another allocator gained nothing
+---
+
 # Queries come before execution, while execution keeps up
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: A receipt holds a code and typed fields, and no generated text is under the state root
+---
+
 # Receipts hold a code and typed fields
 
 ## The problem

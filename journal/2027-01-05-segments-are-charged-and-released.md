@@ -1,3 +1,8 @@
+---
+area: storage
+summary: A review of the segment store; unions are charged, readers release segments, and what large tables cost in work units
+---
+
 # Unions of segments are charged, and readers release segments
 
 An independent review attacked the [segment store](../docs/storage.md) with tables that were prepared for the purpose. All figures are

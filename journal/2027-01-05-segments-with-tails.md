@@ -1,3 +1,9 @@
+---
+area: storage
+summary: The top of each trie stays in memory, and leaves buffer their newest rows; one file with its own journal; old and new at 45M rows
+replaces: pages.md, store.md, compaction.md
+---
+
 # Store tries as segments with tails
 
 **The problem.** Writes left the main job no slack. With 3 of 12 servers killed, 50,000 queries a second were served beside 200 rows a

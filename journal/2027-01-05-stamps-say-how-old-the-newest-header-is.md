@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: A client tells a server that lags from a chain that is slow, without its own clock
+---
+
 # Stamps say how old the newest header is
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: Chained checksums for a state sync's files; the time, memory and disk of a bulk load
+---
+
 # A state sync sorts as it fetches, and resumes after a power loss
 
 An independent review found that a state sync started again from nothing after a power loss (3 of 3), and took 61 to 75 s for 4.3M rows.

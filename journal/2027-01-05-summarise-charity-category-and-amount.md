@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Which further columns Openhand's indexes summarise, what that gains and costs, and why an index by country is optional
+---
+
 # Summarise charity, category and a party's amounts
 
 **The problem.** An independent review asked audit questions outside the benchmark's six classes. Conditions on `charity`, `category` or `country` cost up to 68 MB at 1M rows,

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: The executor counts what a leader should never have ordered, and its peers then vote only for its empty blocks
+---
+
 # Suspend leaders that order junk
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: storage
+summary: What each of the store's mechanisms earns; larger sizes, an hour of writes, and the peak on a cluster
+---
+
 # The segment store at scale, and what each of its parts earns
 
 [The decision to store tries as segments](2027-01-05-segments-with-tails.md) rested on 45M rows and a few minutes of load. This entry asks whether

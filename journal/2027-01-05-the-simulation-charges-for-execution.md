@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Unequal machines and slow spells in simulated time; a load of writes, and how many of them fail
+---
+
 # The simulation charges for execution
 
 ## The problem

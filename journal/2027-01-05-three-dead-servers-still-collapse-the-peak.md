@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Not fixed; hedged requests and retries fill the network with new connections. Twelve runs, the mechanism, and what to try next
+---
+
 # Three dead servers still collapse the peak
 
 **This entry records a failure that is not fixed.** With TLS and real visitors, twelve healthy servers carry the peak with no failure. When three are killed, the rest fall into a congestive

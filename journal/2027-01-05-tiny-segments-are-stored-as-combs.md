@@ -1,3 +1,8 @@
+---
+area: storage
+summary: Runs of tiny segments leave memory, so hostile keys cost at most 23 bytes a row; a charge that depended on a server's history
+---
+
 # Runs of tiny segments are stored as combs
 
 **The problem.** Every segment had a node in memory, and keys can be chosen so that each row is a segment. An independent review added 4.4 MB

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: The provider and the key exchange; the CPU and memory of a connection; how certificates are reloaded
+---
+
 # Servers and mirrors end TLS themselves
 
 ## The problem

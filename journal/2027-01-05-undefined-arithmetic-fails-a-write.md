@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Overflow and division by zero reject a write, whichever index finds the row; constraints that cannot be enforced are refused
+---
+
 # Overflow and division by zero fail a write
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: A browser verifies off the page's thread; what made the download smaller and a page quicker, and what did not
+---
+
 # A browser verifies in a worker, and checks signatures in batches
 
 ## The problem

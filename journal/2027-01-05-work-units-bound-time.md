@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Everything that execution does is charged, and a search looks for what is charged too little
+---
+
 # Work units bound time
 
 **Decision.** Everything that execution does is charged, by the bytes and the nodes that it touches. A search looks for what is charged too little.

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: The simulated storms all passed on seeds that no fix had been tried against
+---
+
 # 5,500 storms on new seeds
 
 The simulated storms ran at db00d99, on seeds that no fix had been tried against. **All passed, so none forked the chain or lost a confirmed write.** They took about 45 minutes on six shared cores.

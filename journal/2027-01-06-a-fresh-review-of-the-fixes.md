@@ -1,3 +1,8 @@
+---
+area: runs
+summary: A review of the first fixes together found one halt
+---
+
 # A fresh review of the fixes
 
 An independent reviewer read the changes from 663fb55 to 247aa03 with no list to follow, and looked above all at the places where two fixes meet.
@@ -11,7 +16,7 @@ While the chain stands still it asks with a client that takes headers of any age
 
 This was *measured* among five servers. One had lost its log, and the faulty one stopped voting and replayed one old reply. The honest peers were 400 ms away, so that the liar was nearly always drawn.
 In 4 runs of 4 no write committed for the 150 s that we waited. With the same relay and no replay, 3 runs of 3 recovered in about 30 s.
-It has since been fixed, as [K23](bugs/2027-01-06-bug-K23-a-liar-held-the-check-of-the-history.md). [The README](bugs/known-issues.md#known-issues) lists the bugs that are still open.
+It has since been fixed, as [K23](bugs/2027-01-06-bug-K23-a-liar-held-the-check-of-the-history.md). [The README](2027-01-06-an-early-list-of-known-issues.md#known-issues) lists the bugs that are still open.
 
 Two lesser points in the same code were only *read*:
 

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: A check of the promises from outside, before the first release
+---
+
 # The check of the promises, after the fixes
 
 The check was made twice. [The second check](#the-second-check), at the end of this entry, has the latest results: only the open bugs L1 and L2 broke a promise.

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: A check of the promises from outside, before the first release
+---
+
 # The fourth check of the promises
 
 ## Before the fixes

@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Why the validators in the scenario `twins` had stopped equivocating
+---
+
 # The lease of votes kept the twins from lying
 
 **How it showed.** An independent tester could not run the scenario `twins` at af15947, with 3 of 3 seeds. Twice a twin did not catch up within 60 s, and once the twins signed no conflicting votes.

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: An independent check of the fixes for memory, on real servers in control groups
+---
+
 # The runs under a memory cap
 
 An independent tester ran release builds as separate processes, to check the fixes for memory and to repeat the scripts that first showed C1, C2, C5, C9, L2 and L3.

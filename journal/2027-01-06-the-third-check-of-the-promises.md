@@ -1,3 +1,8 @@
+---
+area: runs
+summary: A check of the promises from outside, before the first release
+---
+
 # The third check of the promises, and the first testers
 
 Three independent testers took the core, the clients and the operator's tools, all at 49cdcbb. They found eleven bugs that were not known. [The index of bugs](bugs/README.md) marks those as found by a tester.

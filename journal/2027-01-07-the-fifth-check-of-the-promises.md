@@ -1,3 +1,8 @@
+---
+area: runs
+summary: A check of the promises from outside, before the first release
+---
+
 # The fifth check of the promises
 
 An independent tester of the core ran [the check](../promise-check/README.md) at dd70ae1: every scenario once, on new seeds, and `crashes --load 5`. No run was repeated or left out.

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: A check of the promises from outside, before the first release
+---
+
 # The last check of the promises
 
 An independent tester, who wrote none of the fixes, ran [the check](../promise-check/README.md) at 22e797d: every scenario once, on new seeds, and `crashes --load 5`. No run was repeated or left out, and the checker was not changed.
@@ -52,7 +57,7 @@ All 1,039,067 answers were right, and all 225,391 confirmed writes were kept. **
 
 ## What broke, and what came close
 
-Nothing broke, but that closes none of [the known issues](bugs/known-issues.md#known-issues). Three of them have broken these same scenarios before:
+Nothing broke, but that closes none of [the known issues](2027-01-06-an-early-list-of-known-issues.md#known-issues). Three of them have broken these same scenarios before:
 
 - `crashes --load 5` broke promise 11 in [the fourth](2027-01-06-the-fourth-check-of-the-promises.md) and [the fifth check](2027-01-07-the-fifth-check-of-the-promises.md), by [C13](bugs/2027-01-06-bug-C13-a-long-answer-outlasts-its-timeout.md), which has not been fixed.
   This run was shorter than the fifth check's, and had about half as many answers.

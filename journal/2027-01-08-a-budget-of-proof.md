@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: The caller sets how much proof a row may take, and a guess at what remains is only shown
+---
+
 # A budget of proof
 
 ## The problem

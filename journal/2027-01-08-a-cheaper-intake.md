@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Heavy gossip is checked in larger batches and sent in fewer messages; what else a write costs outside the database
+---
+
 # A cheaper intake: larger batches of signatures, and fewer messages
 
 **Decision.** Under a heavy load, a validator that is not about to lead checks gossip every 100 ms and not every 20, in

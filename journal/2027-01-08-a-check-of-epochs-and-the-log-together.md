@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Nine scenarios held, and networks of ca92e14 were upgraded and changed under load with nothing lost
+---
+
 # A check of epochs and the write-ahead log together
 
 **An independent review found no lost write, no wrong answer and no halt that did not end.** It ran an optimised build of b51c4f4e on twelve crowded cores, so its times are rough.

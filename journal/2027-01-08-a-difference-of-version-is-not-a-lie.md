@@ -1,3 +1,8 @@
+---
+area: governance
+summary: Separate versions for the wire, peers, homes and the planner; a claim of another version costs a server what a lie does, but accuses nobody
+---
+
 # A difference of version is not a lie
 
 ## The problem

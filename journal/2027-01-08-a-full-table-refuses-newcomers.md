@@ -1,3 +1,8 @@
+---
+area: overload
+summary: A full table evicts visitors only at a limited pace, and a process looks up each host name once for a burst of connections
+---
+
 # A full table refuses newcomers, and clients share their look-ups
 
 ## The problem

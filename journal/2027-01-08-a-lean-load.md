@@ -1,3 +1,8 @@
+---
+area: testing
+summary: A load that verifies a tenth of the proofs but keeps the real client, and the collapse on one machine
+---
+
 # A lean load, and the collapse on one machine
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: testing
+summary: The benchmarks can load the receipts, old versions and headers that writing their rows would have left
+---
+
 # A load with its history
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: project
+summary: The documents are a manual by reader and topic, their history is in the journal, and their links are checked
+---
+
 # The documents are a manual, and their history is in the journal
 
 **The problem.** An independent review found that the documents told the project's history. The README took 24 KB, about half of it limits and bugs by id. The page on performance had six tables for one benchmark, each under commit hashes.

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: A time reading begins during the TLS handshake, and a larger first window of TCP helps only on sound links
+---
+
 # A nonce in the hello, and a larger first window
 
 ## The problem

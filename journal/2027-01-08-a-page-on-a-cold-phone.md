@@ -1,3 +1,8 @@
+---
+area: clients
+summary: Where a browser's time for a page goes, and why a cheaper boundary saves only 5%
+---
+
 # A page on a cold phone
 
 **A `page` takes about 25 ms in Chromium slowed six times, and the target is 15. These changes save about 5%, so the target is still missed.**

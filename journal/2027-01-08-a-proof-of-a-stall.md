@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: 2f + 1 stamps that show an old header end a query at once
+---
+
 # A proof of a stall
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Two regressions in HTTP and TLS were fixed, old and new validators agree, and every promise that was checked held
+---
+
 # A review of the servers' port, and a check of the promises
 
 An independent review tried to break the day's changes on real processes. It found two regressions in d124e1f, which replaced hyper by a small loop. No promise broke.

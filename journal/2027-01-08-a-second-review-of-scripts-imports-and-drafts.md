@@ -1,3 +1,8 @@
+---
+area: runs
+summary: One scenario had been loosened and is restored; cut dumps, cut CSV files and some dates were still misread
+---
+
 # A second review of scripts, imports and the drafts of scenarios
 
 An independent review, which wrote none of the product's code, looked at what 0.2.0 had released without one. It then searched again for input that is stored as something else, and **found further cases**. Some of them remain.

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Timeouts allow for reported sync times, a view takes three syncs, and 2,200 storms ran on new seeds
+---
+
 # A slow disk that the quorum needs
 
 **Beside one disk with syncs of 500 ms and three dead servers, the longest gaps between headers fell from 11.6 and 11.3 s to 4.5 and 6.0 s on the same seeds.** A third seed had 9.3 s, so the slack under the limit of 10 s can be thin. A view now takes three syncs in a row.

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: Which compiler settings make the wasm compress better, and what they cost in speed
+---
+
 # A smaller download
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: Why only one task may use a transaction, and what each language can notice
+---
+
 # A transaction belongs to one task
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: The engine's small files are in memory behind one log, so a round takes four syncs in a row and not ten
+---
+
 # A write-ahead log for votes
 
 **A round now takes four syncs in a row, where it took ten. The aim was three, and was missed.** A validator with a slow disk no longer falls behind.

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: Which ages rest on the device's clock, and how each interface says so
+---
+
 # An age says whether it is proven
 
 ## The problem

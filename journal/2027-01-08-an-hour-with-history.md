@@ -1,3 +1,8 @@
+---
+area: runs
+summary: An hour of the peak on 45M rows with their history, in which a row grew dearer
+---
+
 # An hour of the peak, with history
 
 The target is an hour on 100M rows with their history, whose last ten minutes are as fast as the first. That needs about 85 GB of disk (*computed*), which we lacked. So one database of 0.2.0, built without LTO, ran once on 45M rows (*measured*).

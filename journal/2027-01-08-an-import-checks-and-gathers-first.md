@@ -1,3 +1,8 @@
+---
+area: imports
+summary: Which numbers are times; an import reads everything before it sends; which lines must share a transaction
+---
+
 # An import checks and gathers its whole file first
 
 ## The problem

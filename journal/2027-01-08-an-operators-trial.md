@@ -1,3 +1,8 @@
+---
+area: runs
+summary: An independent review installed the packages, fired the alerts, restored a network from backups and followed the guide
+---
+
 # An operator's trial of the packages, the alerts and the backups
 
 An independent review followed the documents as a new operator would. Every figure is from one machine of 32 cores, whose load average was mostly 200 to 1,500 from other work. So the outcomes count, and the times say little.

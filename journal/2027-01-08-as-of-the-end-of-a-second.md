@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Why `AS OF` a second means its end, and how older saved answers keep their meaning
+---
+
 # `AS OF` a second means its end
 
 **The problem.** Blocks are dated in milliseconds, but `troth_receipts.at`, `troth header` and `troth verify` show whole seconds, rounded down. `AS OF` took a second for its first millisecond.

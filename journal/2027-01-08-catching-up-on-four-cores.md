@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: Other threads read ahead for a block and help its save, so a capped database replays 40% faster
+---
+
 # Catching up on four cores
 
 **Decision.** Other threads read ahead while a block's statements run, and a large save uses a second thread. Roots, charges and the file's format are unchanged.

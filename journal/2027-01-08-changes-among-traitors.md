@@ -1,3 +1,8 @@
+---
+area: runs
+summary: A network changes beside three validators that forge votes, and one pause misses its target
+---
+
 # Changes among validators that really lie
 
 **With three Byzantine validators, no write was lost and no answer was wrong. But replacing three other validators paused writes for 4.3 to 7.4 s, and the target is 5 s.**

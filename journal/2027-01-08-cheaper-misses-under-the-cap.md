@@ -1,3 +1,8 @@
+---
+area: storage
+summary: A query that needs the disk tries again on its own thread, which with kept buffers saves 8%; the profile-guided build crashed the compiler
+---
+
 # Cheaper misses under the cap
 
 **The aim was half of the release's CPU for a query with memory capped. These changes save 8%, and the aim was missed.**

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Months close by the block's time, and reversals are plain constraints
+---
+
 # Closed books
 
 In an independent review, a charity deleted a payment of 99,000.00, added another dated ten months back, and cut a third to a hundredth. Every proof stayed right.

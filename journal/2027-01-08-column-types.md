@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Decimals and fractions of a second are held as digits, and a plain `TIMESTAMPTZ` holds microseconds
+---
+
 # Column types
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Subqueries, windows and set operations are worked out from plain plans at one height, by the evaluator that the proxy uses too
+---
+
 # Compound queries
 
 An independent review found that Troth answered 12 of an auditor's 30 questions, and an earlier study 6 of TPC-H's 22. The rest needed subqueries, windows, set operations, intervals or functions.

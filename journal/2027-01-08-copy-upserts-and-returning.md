@@ -1,3 +1,8 @@
+---
+area: proxy
+summary: The client works out `ON CONFLICT` and `RETURNING` from proven rows, and `COPY` is a query or one `INSERT`
+---
+
 # COPY, ON CONFLICT and RETURNING, with no change to validators
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: State sync and online backups copy segments and take them back to one height; what limits catching up
+---
+
 # State sync and backups by copying segments
 
 **Decision.** A state sync copies the segments of every index from its peers' newest states, checks each chunk under a certified header, and takes it back to the planned height.

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: How a script that is cut off or has lost its `BEGIN` is kept from writing, and what cannot be seen
+---
+
 # Damaged scripts
 
 **The problem.** An independent review emptied a table with a query that was cut off, followed by `BEGIN; DELETE FROM t; ROLLBACK;`.

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: The linker's relocations say which data a browser's first download can do without
+---
+
 # Deferring constants
 
 The first download was 249,304 of its 250,000 bytes in Brotli. Its data section took 24.6 KB of that (measured), because the split moved only code.

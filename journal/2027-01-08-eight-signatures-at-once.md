@@ -1,3 +1,8 @@
+---
+area: sql
+summary: A donation does not add up its fund; checking signatures in vector lanes gained too little for its risk, and is not in the product
+---
+
 # Eight signatures at once, and sums that need no check
 
 **The aim was half of the release's CPU for a row, and it was missed.** With both changes below a row took about 70% of it, but only one is in the product.

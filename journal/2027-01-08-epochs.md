@@ -1,3 +1,8 @@
+---
+area: governance
+summary: Execution ends an epoch and a fresh engine starts the next; takeovers go on the chain; a closing block upgrades the first release
+---
+
 # An epoch ends at an executed header, and the next starts a fresh engine
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Clients' signatures are checked in batches, and folds and updates do less; a row takes about 14% less CPU, and not half
+---
+
 # Fewer waits for memory, and larger batches of signatures
 
 **The aim was half of the release's CPU for a row, and half of an update's CPU and reads. All three were missed.**

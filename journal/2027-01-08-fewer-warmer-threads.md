@@ -1,3 +1,8 @@
+---
+area: overload
+summary: A crowd is served by as few threads as it needs, since a thread that seldom runs has cold caches
+---
+
 # Fewer, warmer threads
 
 ## The problem

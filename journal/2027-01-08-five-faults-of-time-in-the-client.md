@@ -1,3 +1,8 @@
+---
+area: clients
+summary: A small answer ends at its timeout, stamps stop proving a stall that is over, and which old limits no client can meet
+---
+
 # Five faults of time in the client
 
 [The check of 0.2.0](2027-01-08-the-check-of-the-promises-of-0.2.0.md) left four faults that cost a client time or a request, and a later scenario found a fifth. No older test was changed. The first download grew by 651 bytes.

@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Cached nodes lie in one buffer in the order of a proof, pages share their base's rows, and a part is hashed as one batch
+---
+
 # Flat nodes in the cache
 
 ## The problem

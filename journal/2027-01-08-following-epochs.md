@@ -1,3 +1,8 @@
+---
+area: governance
+summary: Clients follow proofs of epochs and refuse retired committees; a server without a vote runs as a mirror
+---
+
 # Clients and servers follow the committee
 
 A network could not change its validators, because every client and mirror knew only the founding committee. An independent review designed epochs, and its prototype showed two gaps.

@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Twelve chains, two stores and six archives freeze rules 2 and the formats of 0.2.0
+---
+
 # Golden files freeze version 2
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: The fuzzer found nothing; the proxy could lose an upsert, and an import misread `12.-` and `5 K€`
+---
+
 # Fuzzing, and a search for wrong answers
 
 An independent review fuzzed the parsers and decoders that changed since 0.1.0, and looked for wrong answers and lost data under default settings.

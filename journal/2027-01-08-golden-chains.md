@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Chains that the release recorded are replayed by every check; which mutations they catch
+---
+
 # Golden chains freeze how the release executes blocks
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Folders, homes and evidence that the released binary wrote, kept usable at any date and on any ports
+---
+
 # Golden folders freeze what the release stored
 
 ## The problem

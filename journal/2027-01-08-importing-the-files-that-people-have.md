@@ -1,3 +1,8 @@
+---
+area: imports
+summary: Mappings and made ids read exports as they are, and the client orders lines by its own account of the rules
+---
+
 # Importing the files that people have
 
 ## The problem

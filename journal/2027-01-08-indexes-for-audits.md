@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Partial indexes, an OR proven in parts, totals by bands, a planner that prices proofs in bytes, and the choice of Openhand's indexes
+---
+
 # Partial indexes, split proofs and a planner that prices bytes
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: governance
+summary: Indexes are built and constraints checked by members' transactions, one job at a time; one story of every change on twelve servers
+---
+
 # Indexes and constraints for tables that have rows
 
 ## The problem

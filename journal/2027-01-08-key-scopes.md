@@ -1,3 +1,8 @@
+---
+area: governance
+summary: Scopes have a table of their own, and a barred key cannot spend its member's quota
+---
+
 # Keys with a scope
 
 In an independent review, a new staff key deleted all 484 entries of a fund in one statement. Any staff key could also use up its member's quota.

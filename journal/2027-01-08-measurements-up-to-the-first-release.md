@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Every published run up to the first release, with its commit
+---
+
 # Measurements up to the first release
 
 This is the page on performance as it stood on 2027-01-08, with every run and its commit. [docs/performance.md](../docs/performance.md) has the current figures.

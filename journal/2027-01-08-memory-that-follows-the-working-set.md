@@ -1,3 +1,8 @@
+---
+area: storage
+summary: Tails are spilled and cold pages of the crowns stay on the disk, for a few percent of CPU
+---
+
 # Memory that follows the working set
 
 **Memory now follows what is being written, and a shortage of it is no longer a cliff.** The price is some CPU when memory is ample.

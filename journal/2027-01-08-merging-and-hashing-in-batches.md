@@ -1,3 +1,8 @@
+---
+area: sql
+summary: A block's changes are merged in batches and hashed in vector lanes; a row takes about a quarter less CPU, and not half
+---
+
 # Merging and hashing in batches
 
 **The aim was to halve the database's CPU for a row, and it was missed.** An insert takes 21% less and an update 26% less.

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: A private port with its own thread serves metrics and health checks, and a real Prometheus fired the alerts
+---
+
 # Metrics and health checks
 
 ## The problem

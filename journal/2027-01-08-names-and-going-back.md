@@ -1,3 +1,8 @@
+---
+area: app
+summary: Each charity names its own payees, for good. Going back scrolls at once, and waits for no answer
+---
+
 # Names in the app, and going back
 
 An independent review found that charities, payees, categories and countries were bare numbers in the app, and that going back lost the place in a list.

@@ -1,3 +1,8 @@
+---
+area: governance
+summary: An enumeration gains labels at its end, older plans follow or are refused, and a new column gets no default
+---
+
 # An enumeration gains a label, but a table gains no column with a default
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Lost routes, slow disks, entry points and grown timeouts on real servers, and 1,609 storms on new seeds
+---
+
 # Ordinary failures on twelve servers, and storms on new seeds
 
 **No run lost a write, gave a wrong answer or showed a double vote. But five of 18 runs on real servers broke a promise of time, and we made fewer runs than we had planned.**

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Resetting a crowd cost more than serving it, so the kernel now refuses it; each mechanism of admission switched off in turn
+---
+
 # Pause the port
 
 ## The problem

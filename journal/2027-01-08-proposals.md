@@ -1,3 +1,8 @@
+---
+area: governance
+summary: Members change a running network by proposals that over two thirds of them approve
+---
+
 # Members change a network by proposals
 
 ## The problem

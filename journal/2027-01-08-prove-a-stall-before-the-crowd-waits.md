@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: A stall is noticed after 3 s and proven until the chain moves, and the resets on a full link are deleted
+---
+
 # Prove a stall before the crowd waits, and refuse nobody on a full link
 
 ## The problem

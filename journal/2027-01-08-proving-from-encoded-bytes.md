@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Usual scans are judged, ranked and copied without decoding whole summaries or rows, which saves a fifth to a third of proving
+---
+
 # Proving from encoded bytes
 
 **The aim was half of the first release's CPU for a query with memory capped. Proving now takes a fifth less with a small cache, and a third less when all is cached. A capped server saves about a tenth, so the aim was missed.**

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: A client that hedges at once, and backs off when more than f servers refuse
+---
+
 # Quick failover, and backing off from an overload
 
 This design was at first kept out of the product, in the commits a40affe to e7e10f7. It came in together with [the pause of the port](2027-01-08-pause-the-port.md),

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Rarer idle blocks let faulty leaders break two targets, and are not in the product; quotas keep their history because a state sync needs it
+---
+
 # Why idle blocks are no rarer, and why quotas keep their history
 
 **Decision.** An idle network still makes four blocks a second, so **the aim of 6 GB for an idle year is missed**: its headers take 20 GB (*computed* from 160 bytes each).

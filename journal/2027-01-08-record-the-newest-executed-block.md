@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: How a state sync notices a fork without reading the state or the log, and what it keeps when it cannot tell
+---
+
 # Record the newest executed block, and keep what cannot be compared
 
 **The problem.** [The first fix of Y15](bugs/2027-01-07-bug-Y15-a-fork-above-the-saved-state-went-unnoticed.md) compared a snapshot only with the saved state and with the blocks that the running process had executed.

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: An overloaded server resets new connections and refuses late queries; small idle connections, random eviction, and a short way from socket to proof
+---
+
 # Refuse before the handshake, and keep idle connections small
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Clients that a full link ignores all retry one server at a time; pacing prolonged overloads, and is deleted
+---
+
 # Retries by a rota, and no pacing
 
 ## The problem

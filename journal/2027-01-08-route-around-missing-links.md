@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Messages of every channel go through f + 1 relays where a link is missing
+---
+
 # Route around missing links
 
 **The problem.** An independent review cut the route between two of three sites of four validators, while both still reached the third. No block was made for as long as that lasted, in 3 runs of 3.

@@ -1,3 +1,8 @@
+---
+area: governance
+summary: Tables and columns are added and indexes dropped by proposals, and clients and recovering servers follow
+---
+
 # The schema changes by proposals
 
 ## The problem

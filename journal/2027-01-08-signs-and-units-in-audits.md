@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Audit questions at 80M rows, and a planner that sees a column through signs, factors and units
+---
+
 # Signs and units in audit questions
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: app
+summary: The app finds back-dated entries from each month's last write, so the proof grows with months and not with entries
+---
+
 # Statements show their past
 
 In an independent review, a charity deleted one payment, back-dated another and cut a third. The app showed the new statement under its green stamp, with no mark.

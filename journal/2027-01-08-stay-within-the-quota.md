@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Queues are paced under a quota of CPU while headers are late, and writers keep their connections
+---
+
 # Stay within the quota, and keep a writer's connections
 
 ## The problem

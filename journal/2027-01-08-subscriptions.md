@@ -1,3 +1,8 @@
+---
+area: clients
+summary: A subscriber polls with an ordinary query, and leaves a server whose headers are old
+---
+
 # Subscriptions
 
 An independent review found that nobody could be told of a new payment. It also found that a query for `height(_since) > $1` proves that there is no news in 875 bytes.

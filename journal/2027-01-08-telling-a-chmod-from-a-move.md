@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: A change time casts no doubt where a note or a token shows that no copy has run
+---
+
 # Telling a chmod from a move
 
 **The problem.** A validator took a change time that was later than its folder's modification time for a rename, and put its vote record in doubt. `chmod` and `chown` leave the same trace, and the entry points of containers run them before every start.

@@ -1,3 +1,8 @@
+---
+area: app
+summary: One guard for double taps and one for typed text; dates by the ledger; text in CSV files
+---
+
 # The app guards taps, typed text and claims in one place each
 
 An independent review used the app as a new donor and a new member of staff would. Every proof held, but it found ten ways in which

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: No answer was wrong and no write was lost; four runs on a crowded machine missed a limit on time, and some scenarios were not run
+---
+
 # The check of the promises after 0.2.0
 
 An independent review, which wrote none of the product's code, ran [the checker](../promise-check/README.md) on a release build of f40185e2.

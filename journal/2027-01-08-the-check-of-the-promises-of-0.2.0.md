@@ -1,3 +1,8 @@
+---
+area: runs
+summary: In 68 runs from outside no answer was wrong and no write was lost, but four scenarios missed a limit on time
+---
+
 # The check of the promises of 0.2.0
 
 An independent review, which wrote none of Troth's code, listed [86 promises](../promise-check/PROMISES.md) and extended [the checker](../promise-check/README.md) to 64 of them. It then ran all 57 scenarios once on an optimised build of f676edd1, on new seeds.

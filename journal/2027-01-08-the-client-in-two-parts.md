@@ -1,3 +1,8 @@
+---
+area: clients
+summary: The wasm is split after linking, and what a donor does not run loads on demand
+---
+
 # The client in two parts
 
 ## The problem

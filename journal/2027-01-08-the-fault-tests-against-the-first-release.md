@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Every changed fault test and its review; four limits on a client's calls are looser, for the sake of quick failover
+---
+
 # The fault tests against the first release
 
 An independent review compared every test at d793fd32 with its version at ca92e14. It listed the Rust tests by name, and read each changed line of the tests, the simulator and `promise-check`.

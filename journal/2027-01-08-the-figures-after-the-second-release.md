@@ -1,3 +1,8 @@
+---
+area: runs
+summary: The servers take about two thirds of the first release's CPU; one run in three collapsed on a disturbed host
+---
+
 # The figures after the second release
 
 `f40185e2` ran three times in turn with the first release, `ca92e14`, on an AMD EPYC virtual machine of 32 cores. Both were release builds without debug information, and each supplied its own load generator.

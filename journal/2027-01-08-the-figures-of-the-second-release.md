@@ -1,3 +1,8 @@
+---
+area: runs
+summary: The servers take 70 to 74% of the first release's CPU, where the goal was half; what weakens those runs, and the figures that they replaced
+---
+
 # The figures of the second release
 
 `9a11b0b9` ran three times in turn with `ca92e14` and with baseline 1 (`cd21e62`), on an AMD EPYC virtual machine of 32 cores. All were release builds without debug information, and each supplied its own load generator.

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Serving has a flat profile, and a cache for allocations gained too little; one `wrk` had hidden how a mirror scales
+---
+
 # The fixed cost of a request, and a mirror's cores
 
 **The aim was to cut what a validator spends outside proving and execution. The changes here save about 1% of the benchmark, which is within its noise.**

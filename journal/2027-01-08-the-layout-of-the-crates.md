@@ -1,3 +1,8 @@
+---
+area: project
+summary: The core, the process and the lab are separate crates, `Service` is split, and no modules import each other in a circle
+---
+
 # The layout of the crates
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: Two of the client's eleven expected failures pass again, and why the others do not
+---
+
 # The old limits of the client's models
 
 Eleven tests of the client were expected failures. We tried to meet their old limits by changing only the client. **Two now pass.** No model and no limit was changed.

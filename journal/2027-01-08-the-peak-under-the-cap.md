@@ -1,3 +1,8 @@
+---
+area: storage
+summary: A leaked state, parked patches and the answer to an excess slowed a capped server, and its crowns leave the tails too little
+---
+
 # The peak under the cap on memory
 
 [The reference run](2027-01-08-the-reference-run.md) collapsed under its cap of 2,925 MB. We found four causes. Three were faults, and are fixed. The fourth is that the tails' share is too small for nine indexes.

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Two more runs pass, with less CPU but longer waits; twice the peak ends by itself, but some writes fail
+---
+
 # The reference run after 0.2.0
 
 ## The question

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Eleven runs on twelve machines, from a collapse under the cap on memory to three that carry the peak with three dead
+---
+
 # The reference run
 
 ## The question

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: With six more indexes, the servers used 83% of the release's CPU in the one quiet pair of runs, where the goal was half; every run, what each change gained, and why fat LTO was not adopted
+---
+
 # The servers' CPU against the release
 
 **The goal was half of the CPU that the release (`ca92e14`) uses, and it was missed. `b51c4f4e` uses 83%.**

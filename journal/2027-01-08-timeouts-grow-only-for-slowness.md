@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Wrong clocks, outages and absent leaders lengthen no wait, and the round trip sets a floor
+---
+
 # Timeouts grow only for slowness
 
 **The problem.** An independent review set all clocks back for 179 and 312 s while 2 of 12 validators were down. Every round was lost, so the timeouts grew beyond 40 s, and the validators were ready only 73 and 103 s after the correction.

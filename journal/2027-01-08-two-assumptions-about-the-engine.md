@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Takeovers are saved to both copies of their file, our own panics are not damage, and the other assumptions have tests
+---
+
 # Two assumptions about the engine that did not hold
 
 An independent review read the engine's source for what Troth assumes of it, and found two faults.

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: A usual block is executed on two threads, which saves a validator 8% of the CPU for a row
+---
+
 # Two threads for a usual block
 
 **Decision.** A block of up to 512 KiB is executed on two background threads, and not on up to eight. A larger block still gets

@@ -1,3 +1,8 @@
+---
+area: governance
+summary: The catalogue names its rules before its tables, and numbers tries in the order in which their indexes were created
+---
+
 # Versioned rules and permanent trie numbers
 
 ## The problem

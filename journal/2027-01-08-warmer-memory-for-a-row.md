@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Prefetching, fewer allocations and one thread for a quick block; a row takes a validator 15% less CPU, and not half
+---
+
 # Warmer memory for a row
 
 **The aims were half of the first release's CPU for a row, half of an update's CPU and reads, and fewer device writes. All were missed.**

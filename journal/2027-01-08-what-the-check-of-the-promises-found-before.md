@@ -1,3 +1,8 @@
+---
+area: runs
+summary: The bugs that each scenario showed before the first release, and the verdicts of that time
+---
+
 # What the check of the promises found up to the first release
 
 The checker's [manual](../promise-check/README.md) and [list](../promise-check/PROMISES.md) held these results until they were rewritten to describe only the present.

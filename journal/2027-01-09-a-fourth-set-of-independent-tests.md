@@ -1,3 +1,8 @@
+---
+area: runs
+summary: 40 more bugs, every scenario, more storms, and what the fixes cost
+---
+
 # A fourth set of independent tests
 
 Four tests of abf95eeb on real processes, and a review, found 40 bugs. None had a false proof accepted, or forked the chain. [The index of bugs](bugs/README.md) has each one.

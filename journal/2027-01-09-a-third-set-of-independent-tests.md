@@ -1,3 +1,8 @@
+---
+area: runs
+summary: 29 more bugs, eleven of them in imports; what held, and the leads
+---
+
 # A third set of independent tests
 
 Three tests of feaa615e, each of 30 to 40 minutes on real processes, found 29 bugs. None had a false proof accepted, or forked the chain. [The index of bugs](bugs/README.md) has each one.

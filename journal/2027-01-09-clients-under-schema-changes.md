@@ -1,3 +1,8 @@
+---
+area: testing
+summary: A seeded test compares new, idle and current clients with PostgreSQL while the schema changes
+---
+
 # Comparing clients with PostgreSQL while the schema changes
 
 [An upsert lost rows](bugs/2027-01-09-bug-D1-an-upsert-went-by-a-dropped-unique.md) and [a view changed its meaning](bugs/2027-01-09-bug-D2-a-new-column-changed-a-view.md), although thousands of random statements agreed with PostgreSQL.

@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: Each place that removes, truncates or replaces a file, and what makes it safe
+---
+
 # Every place that removes, truncates or replaces a file
 
 Several bugs deleted the last copy of something: a key, a log, an operator's files. So every such call in the product was read, with two questions. What shows that the contents are covered? Can an error pass for absence?

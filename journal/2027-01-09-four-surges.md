@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Reads, writes, lost processor time and a pause on four and twelve validators, and what new clients' surveys cost
+---
+
 # Four kinds of surge, with visitors that survey
 
 `scripts/overload` has four more scenarios: twice the reads, twenty times the writes, half the processor time, and a pause of over f. Each lasts 20 s.

@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: Validators compare their positions before they talk, and why a voting one keeps its own replay
+---
+
 # Keeping two histories apart
 
 DC1, DG1, DM2, DM3, O9 and O14 have one root. A second history has the keys of the first, so the first one's finalizations, proofs and vote records stay valid, and they are all *ahead*. Every part of a server prefers what is ahead.

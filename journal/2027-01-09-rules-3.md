@@ -1,3 +1,8 @@
+---
+area: governance
+summary: The one new version of the rules, and what it changes
+---
+
 # Version 3 of the rules
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Each recipe of the guides on recovery is run on real processes
+---
+
 # Testing recovery as operators do it
 
 Most recipes in the guides were older than epochs, and the simulator does not run the code that chooses a role or finds peers. So three groups of tests run real processes.

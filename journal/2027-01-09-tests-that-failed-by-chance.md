@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Their causes, a measure of a crowded machine, and the scenarios that had not run
+---
+
 # Tests that failed by chance, and scenarios that had not run
 
 Nine kinds of chance failure were on record, and most had been put down to a busy machine without a measurement. All runs below are of feaa615e, on 21 cores with a load average of 170 to 430.

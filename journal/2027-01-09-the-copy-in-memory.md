@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: How a server keeps its vote record, and its operators' words, where no snapshot reaches them
+---
+
 # The copy of the vote record in memory
 
 **The problem.** [The restart rule](2027-01-09-the-restart-rule.md) needs something that outlasts a crash of the process, and no rollback of the disk. The same goes for an operator's word, and for the word that lets a chain begin.

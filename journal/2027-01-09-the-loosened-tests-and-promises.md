@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Old limits and promises are back, with an expected failure for each that is missed
+---
+
 # The loosened tests and the weakened promises
 
 Thirteen rows of tests and nine promises had become weaker since ca92e14. This entry covers the promises, and the tests that do not concern overload or memory.

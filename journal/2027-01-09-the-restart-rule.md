@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: The rule by which an old disk catches up before it votes; its model, its review, how it was built, and what it costs
+---
+
 # The restart rule
 
 An old disk now catches up before it votes, by default. [Consensus](../docs/consensus.md#a-validator-that-has-lost-votes) has the rule as it is built, and why it is safe.

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Restarted validators draw level on busy cores, at their neighbours' cost; a laggard no longer makes a surge fail
+---
+
 # The runs of catching up and of a surge beside a laggard
 
 These are all the runs on real servers for [G30](bugs/2027-01-09-bug-G30-restarted-validators-stay-behind.md) and [G31](bugs/2027-01-09-bug-G31-writes-fail-in-a-surge.md).

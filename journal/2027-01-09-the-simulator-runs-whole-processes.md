@@ -1,3 +1,8 @@
+---
+area: testing
+summary: The real code that chooses a role and finds peers, in storms of joins, moves and absences
+---
+
 # The simulator runs whole processes
 
 **The problem.** N1, N2, N3, N7 and N8 halted the chain on intact disks, and thousands of storms had passed over them. The simulator ran real nodes, but imitated the process around them.

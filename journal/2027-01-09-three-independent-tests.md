@@ -1,7 +1,12 @@
+---
+area: runs
+summary: Tests of the core, the clients and the operator's tools found 23 more bugs; what held, and their leads
+---
+
 # Three independent tests of 0bbf725c
 
 Each took about an hour, on the unchanged release program as separate processes. Each find was seen at least twice, and its control passed.
-They found 23 bugs, of which two lose data and two give a wrong answer. [The index of bugs](bugs/README.md#the-bugs-that-were-known-at-0bbf725c) has their entries and states.
+They found 23 bugs, of which two lose data and two give a wrong answer. [The index of bugs](2027-01-09-the-lists-of-bugs.md#the-bugs-that-were-known-at-0bbf725c) has their entries and states.
 
 | Area | Loss | Wrong answer | Halt or hang | Other |
 |---|---|---|---|---|

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Tests of the first fixes found 17 more bugs; what held, the promises that they checked, and their leads
+---
+
 # Three more independent tests
 
 Three tests of cf1274bb, each of under an hour on real processes, found 17 bugs. None lost a confirmed write or had a false proof accepted. [The index of bugs](bugs/README.md) has each one.

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: The servers' load is unchanged, backups take longer, and a new client waits 2 s beside a silent server
+---
+
 # What the first fixes after 0bbf725c cost
 
 Release builds of 0bbf725c and 0c1bd83b ran in turn, three times each, on an otherwise idle machine with 32 AMD EPYC cores and 128 GiB. All traffic was on loopback.

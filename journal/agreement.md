@@ -1,3 +1,8 @@
+---
+area: testing
+summary: 100,000 random queries and a real ledger, compared with SQLite
+---
+
 # Agreement with SQLite
 
 A proof shows that a piece is what the database holds. It does not show that the planner asked for the right pieces, or

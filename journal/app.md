@@ -1,3 +1,8 @@
+---
+area: app
+summary: The phone app; when a view is current, how a payment is sent once, and the time to the first answer
+---
+
 # The phone app: what is current, what is sent once, and the first answer
 
 The client proves an answer at one instant. A screen goes on showing it, and a staff phone may hold a payment for days.

@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: What an independent review, forgeries, fuzzing and mutation found
+---
+
 # Attacks on the verifier
 
 An independent review, in January 2027, read the verifier, the prover and execution as an attacker would, and then tried

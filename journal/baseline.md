@@ -1,3 +1,8 @@
+---
+area: runs
+summary: The two commits, and their figures, that later versions are measured against
+---
+
 # The baselines
 
 Later versions are measured against these two commits. All figures are *measured*, on a quiet virtual machine of 32 cores

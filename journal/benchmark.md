@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Open-loop load from a seed, with a sample of answers checked by plain loops
+---
+
 # How the benchmark measures
 
 **The problem.** The number that matters most is the wait of the slowest 1%, and it is the easiest to flatter. Later

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: Kotlin, Swift and Python; threads, cancelled calls, and what they add to a build
+---
+
 # Bindings for Kotlin, Swift and Python
 
 **Decision.** One thin crate over `Phone`, and no code by hand in any of the three languages. [docs/sdks.md](../docs/sdks.md) has the calls.

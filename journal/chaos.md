@@ -1,3 +1,8 @@
+---
+area: testing
+summary: An independent checker of the five promises, planted bugs, and faults on 12 machines
+---
+
 # Chaos: an independent check of the five promises
 
 ## The problem

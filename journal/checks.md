@@ -1,3 +1,8 @@
+---
+area: testing
+summary: What `./check` enforces, and how
+---
+
 # One command checks everything
 
 **Decision.** `./check` is a short shell script, and CI runs nothing else. It must work on a machine with no Rust, which

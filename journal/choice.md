@@ -1,3 +1,8 @@
+---
+area: clients
+summary: Stay with a server that is fast enough; when it is late ask others, within a budget
+---
+
 # Which server to ask, and when to ask another
 
 **The rules below were replaced by [those of a later entry](2027-01-05-bound-each-requests-calls.md).**

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: One server at a time and another when it is late; a floor on disk; answers shown whole or not at all
+---
+
 # The client: whom to ask, what to accept, and when to show it
 
 The verifier says whether one reply is true. The client has to turn that into Troth's promises: nothing older than

@@ -1,3 +1,8 @@
+---
+area: storage
+summary: fjall's tree without fjall; every save goes into files, and hot pages die in a level of their own
+---
+
 # Saving and compacting: `lsm-tree` alone, with a hot level
 
 The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).

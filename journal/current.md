@@ -1,3 +1,8 @@
+---
+area: clients
+summary: The time from signed readings, never from the phone; catching up by one lookup; forks
+---
+
 # Current: the time, the floor, catching up and forks
 
 **The problem.** A true proof under an old header is the easiest lie. The floor stops it only down to what the phone has

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Commonware for consensus. At first, blocks were executed before the final vote
+---
+
 # The consensus engine: Commonware
 
 **Partly superseded** by [ordering first](2027-01-05-order-first.md). The engine is the same, but a block is now executed only once it is final.

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Where a block's CPU goes; pages packed as they are merged, each in one allocation; what runs on one thread, and what caps the rows a second
+---
+
 # Executing a block
 
 This was measured before [ordering first](2027-01-05-order-first.md) and [the store of segments](2027-01-05-segments-with-tails.md). Previews, and reading ahead after gossip, are deleted.

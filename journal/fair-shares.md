@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: What a unit of work takes; each member's share of the queue and the block; a flood
+---
+
 # Fair shares: of the queue, of each block, and of signature checks
 
 **Decision.** Validity bounds only a transaction (600,000 units of work) and a block (2,000,000). Shares are each leader's

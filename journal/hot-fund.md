@@ -1,3 +1,8 @@
+---
+area: sql
+summary: One fund takes 80% of the writes; rules and guards against reading first
+---
+
 # A hot fund: let the servers do the reading
 
 **Decision.** A payment that depends on a fund's balance states its condition, as the schema's rule or as an `ASSERT`, and

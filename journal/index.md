@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: A Patricia trie of summaries, with amount and time interleaved in the key
+---
+
 # The index: a Patricia trie of summaries
 
 **Decision.** Every table lives in binary Patricia tries whose nodes commit to a summary of the rows below them.

@@ -1,3 +1,8 @@
+---
+area: testing
+summary: Hermitage, random transactions against SQLite, and a conflict check after 600,000 blocks
+---
+
 # Isolation and the rules, reviewed and tried
 
 An independent review of conflict checks, guards, rules over sums and staff keys. The tests are in

@@ -1,3 +1,8 @@
+---
+area: clients
+summary: One loop for the native client and the wasm one; the size of the package, and the time for a page
+---
+
 # The client in JavaScript
 
 ## One loop, on two devices

@@ -1,3 +1,8 @@
+---
+area: storage
+summary: Where a server's memory goes, and what it gives up when there is little
+---
+
 # Where a server's memory goes
 
 The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Mirrors pull runs of blocks from whoever is first, and relay batches of nonces; caches keep GETs
+---
+
 # Mirrors and caches
 
 **The problem.** Twelve voters bound how many queries the network can answer, and a charity that is not one of them has no

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Servers refuse by how long a request has waited; signed notes let a refused phone give up; a flood and the chain
+---
+
 # Overload: hedging, refusing, and giving up
 
 **Only the rule for a member's backlog still stands.** Later entries have [the server's queue](2027-01-05-one-queue-for-overload.md),

@@ -1,3 +1,8 @@
+---
+area: storage
+summary: Pages by weight, with no seals on disk, and a cache keyed by hash
+---
+
 # Pages: how a trie lies on disk and in memory
 
 The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).

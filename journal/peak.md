@@ -1,3 +1,8 @@
+---
+area: runs
+summary: The peak on separate machines; where the cores go, what was tried, and what stands in the way
+---
+
 # The peak
 
 This was measured before [ordering first](2027-01-05-order-first.md). Previews and block sizing are deleted.

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Queries a core beside PostgreSQL and GroveDB, on the same rows and queries
+---
+
 # Queries a core, beside PostgreSQL and GroveDB
 
 **The target**, at 10M rows, with all of a server's CPU counted and no reply cache: Q1 and Q2 at twice the rate of PostgreSQL,

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: A transaction is sent once to every server, and its signature is checked once on each
+---
+
 # Pending transactions: sent once, to everyone
 
 **Decision.** The server that takes a transaction checks it and sends it to the other eleven, in batches 20 ms apart.

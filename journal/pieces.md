@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Large answers in pieces, each ended by a cursor of the server's choice
+---
+
 # Pieces: answers of any size, from servers that choose their own index
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: A leader says what it is executing, so that voters execute it at the same time; blocks are sized by measured pace
+---
+
 # Previews: voters execute a block while its leader does
 
 **Superseded** by [ordering first](2027-01-05-order-first.md). Previews, early previews and block sizing are deleted.

@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: What exists already, how fast it is, and 20 forgeries that a verifier must refuse
+---
+
 # Prior art
 
 What we read and ran in January 2027, before designing. Claims are marked *read* (in the source named; for most papers,

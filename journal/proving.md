@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Where a warm query's time goes, and what was done about it
+---
+
 # Proving: where a warm query's time goes
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: proxy
+summary: PostgreSQL's protocol; its catalogues, its default isolation, and counts of rows
+---
+
 # The PostgreSQL proxy
 
 ## The problem

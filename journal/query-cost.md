@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Where a server's time for a query goes; bare pages, shared proofs; the size of the cache
+---
+
 # What a query costs a server
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: 9 of 12 servers sign, because 7 is unsafe
+---
+
 # The quorum: 9 of 12, not 7
 
 **Decision.** A header counts when n - f servers have signed it, where f = (n - 1) / 3, rounded down. With 12 servers,

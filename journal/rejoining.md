@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: A snapshot is a query, and a gate keeps a server with an old disk from voting twice
+---
+
 # Rejoining: an old, empty or damaged disk
 
 ## Two problems

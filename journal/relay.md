@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: Blocks name the transactions that gossip has brought, so each crosses the network once
+---
+
 # The relay: a transaction crosses the network once
 
 **Partly superseded** by [ordering first](2027-01-05-order-first.md). Previews and outlines are deleted, and the block itself travels as a list.

@@ -1,3 +1,8 @@
+---
+area: recovery
+summary: Replay is bound by the processor, so a server that is far behind takes a snapshot while the chain moves
+---
+
 # Far behind: replay, or take a snapshot?
 
 **Decision.** A server that is over 256 blocks behind takes a snapshot if that is expected to save 6 s, and if the chain is proven to

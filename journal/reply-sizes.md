@@ -1,3 +1,8 @@
+---
+area: runs
+summary: Bytes of each class of reply at 8M and 100M rows, also under attack; disk and memory
+---
+
 # Reply sizes, disk and memory
 
 One server's database, without a cluster, at commit `8d20f81`: one run at each size, on a quiet machine of 32 cores. All

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Short slices of a core for the threads that others wait for
+---
+
 # Threads that wait while a core is idle
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Lanes for cold and costly queries, priorities, and what a refusal costs
+---
+
 # Serving queries: threads, lanes and refusals
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: overload
+summary: Equal shares of an overloaded thread, so that a flood mostly delays itself
+---
+
 # A flood and the other phones: equal shares of a thread
 
 The rules that this entry describes have been replaced by [one queue](2027-01-05-one-queue-for-overload.md).

@@ -1,3 +1,8 @@
+---
+area: proofs
+summary: Ed25519 by the ZIP-215 rules, and BLAKE3
+---
+
 # Signatures and hashes: Ed25519 by the ZIP-215 rules, and BLAKE3
 
 **Decision.** A certificate is a list of Ed25519 signatures. Servers and phones check every signature by the ZIP-215

@@ -1,3 +1,8 @@
+---
+area: testing
+summary: The real server in storms of faults and traitors, from a seed, and the bugs that they found
+---
+
 # Simulation: storms from a seed
 
 Tests with real processes try a few faults at a few moments. The bugs that matter need two faults within one round. So the

@@ -1,3 +1,8 @@
+---
+area: runs
+summary: One database at 8M, 25M and 100M rows with its memory capped, and a guess at 500M
+---
+
 # One database at 8M, 25M and 100M rows
 
 The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).

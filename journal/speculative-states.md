@@ -1,3 +1,8 @@
+---
+area: consensus
+summary: One task executes every block; the block log is the write-ahead log; slow blocks shrink
+---
+
 # States before they are final: one executor, and the log as the write-ahead log
 
 **Superseded** by [ordering first](2027-01-05-order-first.md): only final blocks are executed, and blocks are not sized by time. The block log is still the write-ahead log.

@@ -1,3 +1,8 @@
+---
+area: sql
+summary: A small grammar, totals as weighted rows, and order in bounded memory
+---
+
 # SQL on the phone, and how pieces become an answer
 
 ## The problem

@@ -1,3 +1,8 @@
+---
+area: storage
+summary: fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction
+---
+
 # The store: fjall, though RocksDB ran better
 
 The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).

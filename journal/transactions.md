@@ -1,3 +1,8 @@
+---
+area: sql
+summary: Conflicts by ranges, running balances, reading one's own writes, and an ending for every write
+---
+
 # Transactions
 
 **The promise:** a transaction commits only if no conflicting write landed between its read height and its commit.

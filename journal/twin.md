@@ -1,3 +1,8 @@
+---
+area: testing
+summary: How the wasm build is held to the native verdict on every forgery, and what that found
+---
+
 # The forgeries, on wasm
 
 The wasm client is the same Rust on a narrower machine: a `usize` of 32 bits, 1 MiB of stack, 4 GiB of addresses, and panics that trap.

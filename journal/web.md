@@ -1,3 +1,8 @@
+---
+area: overload
+summary: One CORS header; an OpenAPI description from the routes; how the demo serves the app
+---
+
 # Servers and the demo, as a browser meets them
 
 **Any origin may read a reply.** Rows are public and no request has a credential, so every reply says

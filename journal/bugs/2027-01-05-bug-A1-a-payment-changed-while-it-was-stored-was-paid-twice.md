@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A1: A payment that was changed while it was being stored was paid twice
 
 **How it showed.** With slow storage, *Record it* seemed to do nothing. Staff tapped *Change*, corrected the amount and recorded that. Both were paid.

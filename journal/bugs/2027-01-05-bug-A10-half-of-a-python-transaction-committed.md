@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A10: Half of a Python transaction committed
 
 **How it showed.** A credit's task was cancelled before it started, and `commit` saved the debit alone.

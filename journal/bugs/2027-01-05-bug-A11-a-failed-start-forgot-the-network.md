@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A11: After a failed start, a link replaced the network without the warnings
 
 **How it showed.** When the verifier failed to load, a link to another network was offered as if the phone had none.

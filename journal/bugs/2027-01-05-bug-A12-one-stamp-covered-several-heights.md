@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A12: One stamp covered answers of several heights
 
 **How it showed.** "1 entry, 500.00 out" stood above "There are none. That too is proven", under one green stamp.

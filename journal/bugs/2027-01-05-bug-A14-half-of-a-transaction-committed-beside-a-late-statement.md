@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A14: Half of a transaction committed while a task was giving it a statement
 
 **How it showed.** In the review of A10, a Python program ran a debit, started a task for the credit, and called `commit` without waiting for that task. The debit committed, and the credit was told that the transaction had ended.

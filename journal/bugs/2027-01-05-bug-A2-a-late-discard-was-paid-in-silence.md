@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A2: A payment that was discarded too late was paid in silence
 
 **How it showed.** *Discard* was tapped just as the link returned. The payment was saved, and nothing said that the tap had failed.

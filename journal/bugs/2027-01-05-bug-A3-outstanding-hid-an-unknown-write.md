@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A3: `outstanding()` hid a write whose outcome was unknown
 
 **How it showed.** After the worker had failed, the TypeScript package listed no outstanding writes, although one had been sent. With full storage, `write` gave `unknown` and no way to submit it again.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A4: The app never connected again after its worker had failed
 
 **How it showed.** After a trap in the verifier's worker, no view was checked and no payment was sent until the page was reloaded.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A5: Python aborted as it exited
 
 **How it showed.** Between 3 and 20% of runs of the example ended with "FATAL: exception not rethrown" and status 134, after the answer had come.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A6: A fork hung both the parent and the child
 
 **How it showed.** A Python program that started a process pool while a reply was being checked hung until the pool ended. A child's own calls never ended.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A7: Two copies of the app on one host shared one network
 
 **How it showed.** A copy of the app in a second folder showed the first folder's network as checked, although another `network.json` lay beside it.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A8: With full storage the app's whole message was a full stop
 
 **How it showed.** *Record it* failed with the alert ".", so staff could not tell that the payment was not kept.

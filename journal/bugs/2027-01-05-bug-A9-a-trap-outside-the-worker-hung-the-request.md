@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A9: A trap outside the worker hung the request
 
 **How it showed.** On a page with no worker, a query that ran out of memory never ended, and the trapped core went on giving answers.

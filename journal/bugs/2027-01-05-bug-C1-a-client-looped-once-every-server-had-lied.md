@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # C1: a client looped for ever once every server had lied
 
 **How it showed.** Behind a captive portal, the open connection went on working and every new one got the portal's page.

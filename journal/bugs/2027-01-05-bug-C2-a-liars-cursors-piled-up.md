@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # C2: a liar's cursors piled up, and made one reply take minutes to check
 
 **How it showed.** A liar ended each small, true page at a new cursor of 506 sorts, and then sent 1.2 MB of rows. After 300 such pages,

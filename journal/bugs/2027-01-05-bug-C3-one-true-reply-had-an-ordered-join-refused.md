@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # C3: one true reply had an ordered join refused
 
 **How it showed.** A liar sent all 60,000 rows of a join's first table, and an empty piece of the second. Eleven honest servers then each

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # C4: a liar held a small answer, and handed it over late
 
 **How it showed.** One liar among 12 sent slow pages of true but unwanted rows. Eleven rows were accepted after 69 s, as of 69 s before.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # C5: a client passed a phone's 64 MiB
 
 | How it showed | Heap before | After | The fix |

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # C6: a client stopped calling before its timeout
 
 **How it showed.** The client's own link was down for 4 s, or the one server in reach lost one call. A short query made 12 calls, and then waited out its 20 s. An independent review of the client found it.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # C7: A locked home hung every request
 
 **How it showed.** While a stopped process held the home's lock, `troth sql --timeout 2` waited as long as the lock was held. A tab that held IndexedDB did the same to the app.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # C8 and P6: a client in use missed a fork
 
 **How it showed.** All servers went back to old copies, and so made a second history. A running client, whose write had been confirmed in the first,

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # C9 and L4: a slow link never got a full page
 
 **How it showed.** Among 12 honest servers, an answer of 12,000 rows timed out at 256 kbit/s. A total that reads 40,000 rows timed out on a shared link of 2 Mbit/s,

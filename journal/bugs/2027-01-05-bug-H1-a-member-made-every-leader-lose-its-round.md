@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # H1: one member made every leader lose its round (partly fixed)
 
 **How it showed.** A member sent 2.5 MB to each of 12 servers, once. On uplinks of 100 Mbit/s no block was made for over five minutes.

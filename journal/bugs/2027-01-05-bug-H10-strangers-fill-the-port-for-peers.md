@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # H10: strangers on the port for peers delayed a restart
 
 **How it showed.** The ports for peers of four servers were flooded, and two servers were restarted. Writes stopped for 1 s with no flood, 1 s with 14 addresses, and 7 s with 64. Established connections were not disturbed.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # H2: one member could fill every disk
 
 **How it showed.** With any member's or staff key, 0.4 MB a second of SQL made each of four servers grow by 139 MB a second. With small rows, a server of 512 MB stopped after 335 s.

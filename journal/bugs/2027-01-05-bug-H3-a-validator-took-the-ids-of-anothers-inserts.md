@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # H3 and A13: a validator took the ids of another member's inserts
 
 **How it showed.** A validator with a member's key had 40 of 40 of another member's inserts rejected, by writing rows with the same ids first.

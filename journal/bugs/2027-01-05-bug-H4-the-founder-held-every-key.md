@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # H4: the founder held every key
 
 **How it showed.** An independent review ran the founder's copy of the folders beside the real network. It wrote in a member's name, and

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # H5: one member's rows spoiled others' answers and writes
 
 **How it showed.** After a member had put 4,480 large rows under one donor, that donor's total was refused as too large, and another member's `UPDATE` was rejected.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # H6: a member's stolen key could never be revoked
 
 **How it showed.** An independent review of hostile members found that `REVOKE KEY` of a member's own key is rejected, whoever signs it. So its thief could change the member's rows and revoke its staff for good.

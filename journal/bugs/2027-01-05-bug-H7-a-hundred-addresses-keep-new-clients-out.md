@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # H7: a hundred addresses kept new clients out
 
 **How it showed.** A server with one serving thread met about 12,000 attempts to connect a second. Of 100 honest visitors, 100, 86, 21 and 20 were answered under floods from 1, 20, 100 and 250 addresses.

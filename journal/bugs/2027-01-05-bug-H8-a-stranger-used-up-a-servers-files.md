@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # H8: a stranger used up a server's files
 
 **How it showed.** With a limit of 1,024 open files, silent connections to both ports made a server exit after 2.4 s, because its block log could not open a file.

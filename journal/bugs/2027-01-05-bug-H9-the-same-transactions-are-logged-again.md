@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # H9: a member had the same transactions logged again and again
 
 **How it showed.** Honest leaders logged 36 MB in 30 s, of 5 MB that one member had sent. That is a hundredth of the rate of H2, and matters once that is closed.

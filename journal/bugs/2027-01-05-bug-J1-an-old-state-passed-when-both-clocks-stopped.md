@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # J1: an old state passed for current when both of a phone's clocks had stopped
 
 **How it showed.** A phone gets an answer, and is then frozen for a week with both of its clocks, as a paused virtual machine is. Nobody calls `resume`.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # J2: a mirror of mirrors never caught up if its snapshot outlasted their feed
 
 **How it showed.** A mirror followed only mirrors. By the time that its snapshot was whole, they no longer had the next block. It took another snapshot, and so on for ever, and never answered.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # J5: the worst block and faulty validators' queues did not fit a small server
 
 **The fault.** Each faulty validator could make a peer hold 187 MB, whatever its memory. The worst block took gigabytes. The division of memory counted neither, and a server started with 512 MB.

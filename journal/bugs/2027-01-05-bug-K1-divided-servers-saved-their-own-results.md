@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K1, R3, R7: servers that a block had divided each saved their own result
 
 **How it showed.** A planted fault made two of four servers execute one block differently. The documented cure, a restart on a mended binary, did nothing:

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K2 and T6: a strict read missed confirmed writes
 
 **How it showed.** All clocks were 12 s fast for a few seconds, and were then put right. A liar had a strict client's nonce stamped, and handed

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K3, P5, J3: restored servers voted twice, and with liars forked the chain
 
 **How it showed.** One restored server and one liar of 4, or three of each among 12, proved a confirmed write absent. With no liar, a restored

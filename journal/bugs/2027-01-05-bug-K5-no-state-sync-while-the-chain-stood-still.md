@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K5, R4: with f dead, a server that needed a state stopped the chain
 
 **How it showed.** One server of four was dead and another lost its state. It waited for ever for a new block, which needed its own vote (K5). A server that had been away for longer than

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K6: the block log grew in memory and open files for ever
 
 **How it showed.** After 173,800 empty blocks a server held 40 MB and 53 files of the log, against 29 MB and 12 with a trimmed log.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K7: a server that was cut off while it replayed gave the replay up
 
 **How it showed.** A server that was over 256 blocks behind, and reached no peer for 30 s, stopped with "no peer has supplied the block after 44, which they may have trimmed",

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K8: after a quorum's clocks were fast, the chain waited for their date
 
 **How it showed.** The clocks of a quorum were fast together, and were then put right. Writes and reads stopped until the true time reached the newest block's date, be that in seconds or in a year.

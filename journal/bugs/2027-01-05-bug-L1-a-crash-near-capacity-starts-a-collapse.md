@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # L1: killing three servers near capacity starts a collapse (partly fixed)
 
 **How it showed.** Twelve servers' links were limited in packets, and nine alone could carry the load. When three were killed, answers stopped within 10 s, and did not resume when the three were back.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # L2: a slower server was left behind, and one crash then stopped every write
 
 **How it showed.** An independent review of liveness held one of four servers to a fifth of a core. After 50 s of one member's import it was 34 s behind, and a client that reached only it timed out.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # L3: on a slow link an import raced its own uploads
 
 **How it showed.** On a link of 1 Mbit/s to 12 idle servers, `troth import` ended after 20 s with no row imported. Told of only one server, it imported 30,000 rows in 17 s. At 2 Mbit/s it finished, but sent three times the bytes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # P7: a power cut lost the end of a founding
 
 **How it showed.** A power cut soon after `troth cluster init --tls` lost every copy of `network.json`, and all TLS keys.

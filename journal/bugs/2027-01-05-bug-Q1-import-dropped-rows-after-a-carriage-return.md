@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q1: an import dropped the rows after a carriage return
 
 **How it showed.** Of a file whose lines end in a carriage return alone, `troth import` stored one row and exited with 0. In other files, a stray

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q10: `READ ONLY` could be lifted
 
 **How it showed.** After `BEGIN READ ONLY` and a query, `SET TRANSACTION READ WRITE` succeeded, and a write committed.

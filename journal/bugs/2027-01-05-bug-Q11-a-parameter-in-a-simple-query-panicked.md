@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q11: `= ANY($1)` in a simple query panicked
 
 **How it showed.** `psql -c 'SELECT * FROM t WHERE id = ANY($1)'` lost its connection. A query on the catalogues took `$1` for NULL.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q12: the proxy's own interpreter disagreed with PostgreSQL
 
 **How it showed.** `SELECT 10.5 BETWEEN 9.5 AND 11.5, length('a')` gave false. A new comparison with PostgreSQL 15 found far more: of 6,000 random

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q13: `EXECUTE` worked out its arguments wrongly, and stored them
 
 **How it showed.** `EXECUTE p(nosuchfunction(NULL))` stored NULL, and `true || 'a'` stored `ta`.

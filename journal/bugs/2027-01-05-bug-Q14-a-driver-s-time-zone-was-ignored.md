@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q14: the time zone that a driver asked for was ignored
 
 **How it showed.** From a JVM in Berlin, a `LocalDateTime` was stored an hour from where PostgreSQL stores it.

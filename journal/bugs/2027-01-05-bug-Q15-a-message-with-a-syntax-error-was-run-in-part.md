@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q15: a message with a syntax error at its end was run in part
 
 **How it showed.** In `INSERT ...; COMMIT; SELEC 1`, the insert committed. PostgreSQL runs none of it.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q16: through the proxy, 800 updates of one row each were rejected
 
 **How it showed.** In a table of 2,000 rows, `troth sql` committed a transaction of 2,000 such updates. Through the proxy 800 passed the limit on work.

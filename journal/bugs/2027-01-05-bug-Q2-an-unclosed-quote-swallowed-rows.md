@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q2: an unclosed quote swallowed rows
 
 **How it showed.** A field that lacked its closing quote took in all rows up to the next quoted field. `troth import` and `--load` both exited with 0.

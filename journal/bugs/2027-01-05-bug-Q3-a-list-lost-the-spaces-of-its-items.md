@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q3: `= ANY($1)` deleted the wrong row
 
 **How it showed.** With rows `Ana` and `Ana` followed by a no-break space, psycopg's `DELETE ... WHERE s = ANY(%s)` for the second deleted the first.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q4: an `UPDATE` that changed rows reached JDBC as 0 rows
 
 **How it showed.** JDBC reads a command tag without a count as 0 rows. The proxy sent such a tag whenever it could not prove a count.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q5: one statement ended the proxy, or took any amount of memory
 
 **How it showed.** A type with 500,000 pairs of brackets overflowed the stack, which aborts the process. A query of 399 bytes took 1.7 GB.

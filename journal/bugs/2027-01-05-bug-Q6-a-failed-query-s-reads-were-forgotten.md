@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q6: what a failed query read was forgotten
 
 **How it showed.** `SELECT 100 / balance` failed under a savepoint, which told the client that the balance was 0. After `ROLLBACK TO`, a write

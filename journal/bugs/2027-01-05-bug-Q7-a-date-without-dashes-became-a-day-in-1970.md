@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q7: a CSV date without dashes became a day in 1970
 
 **How it showed.** `20260301` was stored as 23 August 1970, and no line was called bad.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q8: `ON UPDATE RESTRICT` was accepted and not enforced
 
 **How it showed.** `UPDATE parent SET id = id - 1` moved a child to another parent. PostgreSQL rejects it.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q9: a statement of over 1 MiB was answered by its first MiB
 
 **How it showed.** `SELECT count(*)`, a comment of 1 MiB and `FROM t` gave 1 for a table of 2 rows.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # S1: a short DELETE killed every small server, and again at each restart
 
 **How it showed.** A member wrote rows that make segments of 97 KB, and then deleted the smallest row of each with two short statements. Four servers of 512 MB were killed.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # S2: a few queries killed a small server
 
 **How it showed.** Eight clients without a key asked a server of 512 MB for about the 8,000th largest amount of 12M rows. It was killed.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # S3: a state sync needed more memory than the servers that held the state
 
 **How it showed.** Four servers of 512 MB held a member's rows. One lost its disk, fetched them all, and stopped, asking for 586 MB.

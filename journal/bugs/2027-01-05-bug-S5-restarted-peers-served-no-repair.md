@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # S5: peers that had restarted served no repair and no state sync
 
 **How it showed.** One server of four was down, the others crashed, and one of those had a damaged segment. Its peers held the rows, but refused it for ever with

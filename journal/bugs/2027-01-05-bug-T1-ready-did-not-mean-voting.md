@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T1: a server said `ready` before it could vote
 
 **How it showed.** A script emptied one server's disk at a time, and waited for `troth status` to say `ready` before it took the next.

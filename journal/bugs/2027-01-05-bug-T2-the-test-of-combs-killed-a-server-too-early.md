@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T2: the test of combs killed a server too early
 
 **How it showed.** `segment_repair::combs_are_repaired_and_state_synced` failed in 16 of 142 runs, with a write whose outcome was `unknown` after 55 s.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T3: a server died when its log messages could not be written
 
 **How it showed.** `troth serve net/server-0 2>/dev/full` exited at once with 101. Servers whose log collector had ended died together at their next message.

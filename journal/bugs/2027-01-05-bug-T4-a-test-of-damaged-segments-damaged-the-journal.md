@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T4: a test of damaged segments sometimes damaged the journal
 
 **How it showed.** `segment_repair::too_many_damaged_segments_take_one_state_sync` failed once in 6 runs. The server recovered rightly, but never said "which is too many".

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T5: The demo's browser test failed by chance
 
 **How it showed.** `js/app/test/demo.test.ts` failed in about one run of five on a starved machine, waiting for "Server 3 lied".

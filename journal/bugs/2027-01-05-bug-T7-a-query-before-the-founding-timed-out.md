@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T7: a query about a time before the founding timed out
 
 **How it showed.** `SELECT ... AS OF '2026-03-01T12:00:00Z'` on a newer network was refused in 0.1 s if all servers answered, but timed out after 20 s if one was away.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T8: a founding that was killed late resumed without TLS
 
 **How it showed.** `troth cluster up --tls --mirrors 2` was killed just after its folder appeared. The same command then resumed that network with plain HTTP.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T9: a server overwrote another network's data
 
 **How it showed.** A server that was started on another network's `data` called the log damaged, said that it "may be deleted", and replaced the state. A mirror replaced it too.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y1: a burst of requests for one block killed servers
 
 **How it showed.** A faulty validator asked each peer 64 times for one block of 3.9 MB. Beside ordinary writes, all three honest servers of 512 MB were killed.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y2: a quick liar won every piece of a state sync or a repair
 
 **How it showed.** One peer answered each request at once with a true but empty piece, and honest peers took 750 ms. After 90 s and 1,469 pieces no row had been fetched.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y3: an upstream that doled out blocks kept a mirror behind for good
 
 **How it showed.** A mirror's honest upstream no longer had its next block. A liar supplied one true block a second, where the chain makes four, and the mirror never took a snapshot.

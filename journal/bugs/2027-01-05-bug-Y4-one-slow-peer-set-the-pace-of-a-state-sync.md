@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y4: one slow peer set the pace of a state sync
 
 **How it showed.** A validator of four fetched 3M rows in 4.8 s, and in 105 s when one peer spread each true piece over 9 s. The server counted among the faulty for that long.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y5: gossip in a stranger's name was never held against its sender
 
 **How it showed.** A faulty validator sent each peer 39 MB a second of small transactions whose key was no member's. That cost each about 13 s of CPU a minute, where the documents say 1 s.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A15: Python took a string for the list of parameters, and deleted another row
 
 **Who found it.** An independent tester of the clients.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A16: in Node, a killed process locked the storage for good
 
 **How it showed.** An independent tester of the clients ended a script while it held its storage's lock. Every later run with a `timeoutMs` of 4,000 failed, because the home was locked.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A17: Kotlin dropped the outcome of a write
 
 **How it showed.** An independent tester of the clients wrote under `withTimeout`. Of about 5,900 writes that timed out and committed, 4 were not outstanding, so an app could have paid twice.

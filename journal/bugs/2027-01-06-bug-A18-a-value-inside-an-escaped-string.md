@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A18: a value inside an escaped string was taken for text
 
 **How it showed.** An independent tester of the clients put a value after `E'\'` in JavaScript's `sql` tag. The query returned the text `$1`, where a value inside quotes is meant to be refused.

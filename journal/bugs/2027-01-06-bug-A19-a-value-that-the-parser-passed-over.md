@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A19: in JavaScript, a value that the parser passed over was ignored
 
 **How it showed.** The review of [A18](2027-01-06-bug-A18-a-value-inside-an-escaped-string.md) found that a value inside a nested comment was ignored, and not refused. So was one after U+2028 in a `--` comment.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # C11: a write that was reported as "nothing was sent" committed later
 
 **Who found it.** An independent tester of the clients.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # C12: another process with the same home starved a slow query
 
 **How it showed.** An independent tester of the clients ran a query whose reply takes a second, beside a script that asked five small ones a second. Both used the default home.

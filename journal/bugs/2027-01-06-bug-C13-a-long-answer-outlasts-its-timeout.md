@@ -1,3 +1,7 @@
+---
+state: limit
+---
+
 # C13: a long answer outlasts its timeout (cannot be fixed)
 
 **How it showed.** An independent tester ran [the check of the promises](../2027-01-06-the-fourth-check-of-the-promises.md) as `crashes --load 5`. Of 226,871 calls, 7 outlasted their timeout of 30 s by over 5 s, which breaks the check of promise 11.

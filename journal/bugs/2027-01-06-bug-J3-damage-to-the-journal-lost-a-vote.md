@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # J3: damage to the journal of votes lost a vote in silence
 
 **How it showed.** The engine takes damage at the end of a round's file for a torn write, and drops it without an error. In the simulation, a server whose last vote was damaged voted twice in that round.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # J4: reading ahead for failing transactions took seconds
 
 **How it showed.** The journal had admitted it from reading the code, and later limits seemed to have closed it: a transaction gets only four rows read ahead, and none in a comb.

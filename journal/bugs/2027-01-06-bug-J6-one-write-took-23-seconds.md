@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # J6: one write through Node took 23 s (not traced)
 
 **How it showed.** In [one run](../chaos.md) at `6b87b21`, one of 25,281 commits took 23 s while at most three of twelve servers were faulty. That run's harness and record were not kept.

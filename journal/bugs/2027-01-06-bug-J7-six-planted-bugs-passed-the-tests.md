@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # J7: six planted bugs passed the tests, and none flooded real servers with queries
 
 **How it showed.** An independent review planted 50 bugs, and six passed the tests that concern them. The only test that flooded real servers with queries had gone with the mechanism that it tested.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # J8: a validator that lags kept 128 blocks that its reserve did not count
 
 **How it showed.** An independent review of J5 read the consensus library, and then counted the live blocks in a simulation in which one executor stood still.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K10: a server could forget its seconds unnoticed, and another then voted twice
 
 **How it showed.** An independent review of [K4's fix](2027-01-06-bug-K4-more-than-f-lost-disks-halted-the-chain.md) staged this among 4 servers, none of which lied.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K11: a network could not start again from its backups
 
 **How it showed.** An independent tester of operations backed up one stopped server at a time, restored all, and ran `troth disk vouch --despite-lost-votes`. No server ever answered again, with 4 servers or 12.

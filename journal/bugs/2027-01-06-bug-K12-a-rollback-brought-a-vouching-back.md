@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K12: a rolled-back disk brought a used vouching back, and the chain forked
 
 **How it showed.** An independent tester of the operator's tools ran four servers with `every_start_is_a_restore`. The operators vouched truthfully, and two disks were then snapshotted before their servers started.

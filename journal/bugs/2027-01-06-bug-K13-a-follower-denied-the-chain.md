@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K13: a server that held the whole chain said that no round had ended
 
 **How it showed.** An independent tester of the operator's tools set one server of four up anew. It replayed and saved the chain, but could not vote yet. Then the other three folders were replaced too.

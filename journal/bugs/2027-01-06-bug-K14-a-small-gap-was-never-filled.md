@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K14: a server that lacked a few blocks waited for them for ever
 
 **How it showed.** An independent tester of the operator's tools stopped one server of four, and replaced the disks of two others in turn, so that their logs began at snapshots. The fourth then died, and the first came back

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K15: a restarted server with a slow disk never stored another block
 
 **Who found it.** The storms with trimmed logs and slow disks, while an independent tester was checking other fixes.

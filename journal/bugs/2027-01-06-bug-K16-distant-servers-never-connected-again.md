@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K16: servers that are far apart never connected again
 
 **How it showed.** An independent tester of the core delayed real packets between servers, and restarted one. With round trips of 240 to 400 ms it still lacked a peer after a minute.

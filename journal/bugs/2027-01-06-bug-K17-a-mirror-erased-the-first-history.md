@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K17: a mirror did not stop at a fork, and erased the first history
 
 **How it showed.** An independent tester of the operator's tools started a network again from a backup, beside a mirror that held five later rows. Once the second history passed the mirror's height,

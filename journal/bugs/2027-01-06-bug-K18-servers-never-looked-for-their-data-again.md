@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K18: servers that started without their data never looked for it again
 
 **How it showed.** An independent tester of the operator's tools started four servers 5 s before their volumes were mounted. They waited for a peer's state for ever, although every disk was whole.

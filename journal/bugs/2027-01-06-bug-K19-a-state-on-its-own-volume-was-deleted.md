@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K19: a state on a volume of its own was deleted
 
 **How it showed.** An independent tester of the operator's tools made `data/state` a mount point. At its first state sync the server deleted its state, failed to remove the folder, and did the same at every later start.

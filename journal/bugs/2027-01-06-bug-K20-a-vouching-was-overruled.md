@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K20: a vouching was overruled by the server's own old takeover
 
 **How it showed.** An independent tester of the operator's tools set three folders of four up again from their keys, settings and newest `data`, and vouched for them, as `docs/halts.md` says.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K21: three recipes failed when they were followed to the letter
 
 **How it showed.** An independent tester of the operator's tools found these:

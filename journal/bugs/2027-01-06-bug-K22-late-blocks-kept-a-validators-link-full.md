@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K22: late blocks kept a validator's link full
 
 **How it showed.** An independent tester of the core killed a validator for a minute. Its downlink of 4 Mbit/s was twice what it needed. After its restart the link was full for minutes, and the server fell further behind.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K23: a liar held the check of the history for ever
 
 **How it showed.** [An independent review](../2027-01-06-a-fresh-review-of-the-fixes.md) had one of five servers stop voting, and replay an old reply to a server that had lost its log. The chain stayed halted in four runs of four.

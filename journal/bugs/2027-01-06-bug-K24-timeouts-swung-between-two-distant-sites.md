@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K24: the timeouts swung between two distant sites
 
 **How it showed.** An independent tester of [the lease](2027-01-05-bug-K3-restored-servers-voted-twice.md#the-lease) put two real servers a round trip of 1 s or 1.6 s apart. They made no block in 80 s, and each kept logging that its timeouts grew to the same length.

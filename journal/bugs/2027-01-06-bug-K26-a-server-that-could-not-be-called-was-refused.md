@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K26: a server that could not be called had its own calls refused
 
 **How it showed.** An independent tester of [K16](2027-01-06-bug-K16-distant-servers-never-connected-again.md) had one server's port for peers drop packets. After a minute that server had one of its three peers, although it could call all of them.

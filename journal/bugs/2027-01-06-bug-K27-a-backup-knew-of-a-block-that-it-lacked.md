@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K27: a backup knew of a final block that it lacked, and nobody said so
 
 **How it showed.** An independent tester of the operator's tools took backups as documented, of a server that was 40 to 150 ms from its peers. With 3 of 60 as the newest backup, a network that was started again waited for ever, and no log said why.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K28: distant servers reconnected slowly, and their strict reads time out
 
 An independent tester of the core found both parts, by delaying real packets between four servers. No answer was wrong, and no write was lost.

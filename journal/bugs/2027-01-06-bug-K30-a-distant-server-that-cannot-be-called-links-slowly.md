@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K30: a distant server that could not be called linked slowly (partly fixed)
 
 **How it showed.** An independent tester of [K26](2027-01-06-bug-K26-a-server-that-could-not-be-called-was-refused.md) had a firewall drop the packets for one real server's port for peers, among four, and restarted that server.

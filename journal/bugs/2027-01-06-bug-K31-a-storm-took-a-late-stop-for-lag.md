@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K31: a storm took a late stop for a server that stays behind
 
 **How it showed.** Of 5,500 storms on new seeds, one failed with "a server stays behind on a quick machine": seed 930933 of `storms::of_4_servers`. Server 0 took no part after the faults had ended.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K4, P1, R6, R8: more than f old or empty disks halted the chain
 
 **How it showed.** Four of 12 servers came back with old or empty disks. No write committed again, although eight disks held every confirmed one. One lost disk did the same while f servers were dead (K5).

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K9: clocks that were all set back made old headers look new
 
 **How it showed.** All servers' clocks went back by 30 s, and the chain waited for the date of its newest block. When they stamped again, the header before the last write looked new.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # L5: the benchmark called answers wrong when another run had written
 
 **How it showed.** Two discarded runs reported 5 and 6 wrong answers. An independent review made 270 of 1,005, by starting a network again from the same genesis while the last run's load was still retrying. Every answer was true.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # P10: a server that was only slow to catch up suggested the last resort
 
 **How it showed.** A server whose `data` had been restored logged `troth disk vouch --despite-lost-votes` after 5 s, and every 15 s from then on, while the chain moved and it only had blocks to execute.

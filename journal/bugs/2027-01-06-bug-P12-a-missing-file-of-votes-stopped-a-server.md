@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # P12: a missing file of old votes stopped a running server
 
 **How it showed.** An independent tester of the core deleted one file of the journal of votes under a running server. Within seconds the server exited with `unable to prune journal`. A stopped server bore the same loss.

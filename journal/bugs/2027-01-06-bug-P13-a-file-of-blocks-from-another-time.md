@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # P13: a file of blocks from another time made a server spin
 
 **How it showed.** An independent tester of the operator's tools copied an older backup over a server's `data`, and interrupted the copy. In 2 of 6 runs the server stayed at `catching up` with one thread busy and nothing in its log, also after a restart.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # P14: a stop during a state sync could panic
 
 **How it showed.** An independent tester of the operator's tools sent SIGTERM during 150 state syncs. Twice the server panicked with `there is no reactor running`. No data was harmed.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # P15: requests time out when four disks of twelve turn slow
 
 This bug is narrowed but still open, and breaks promise 5. It is what is left of [P8](2027-01-06-bug-P8-slow-disks-stopped-the-chain.md). No answer was wrong, and no write was lost.

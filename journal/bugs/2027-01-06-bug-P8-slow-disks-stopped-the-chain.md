@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # P8: slow disks stopped the chain
 
 **How it showed.** No server was faulty, and there was almost no load. With a mean sync of 300 ms on 4 of 12 servers, or of 200 ms on all, no block was made in 40 s.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # P9: on very slow disks, included writes ended as unknown
 
 **How it showed.** An independent tester of the core made each sync take 600 ms on four of twelve servers. Of 665 writes, 67 ended as `unknown`, although all had been included.

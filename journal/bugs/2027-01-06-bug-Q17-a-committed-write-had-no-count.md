@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q17: a write that committed reached JDBC as 0 rows
 
 **Who found it.** An independent tester of the clients.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q18: the proxy misread two types of parameter
 
 **Who found it.** An independent tester of the clients, by comparing with PostgreSQL 15.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q19: Ctrl-C during `--load` from a pipe founded a network with only some of its rows
 
 **Who found it.** An independent tester of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # Q20: a transaction aborts for a row that its query had ruled out
 
 **Who found it.** An independent tester of the core.

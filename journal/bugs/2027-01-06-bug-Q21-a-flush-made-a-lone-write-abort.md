@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q21: through pg8000, a lone UPDATE aborted
 
 **How it showed.** An independent tester of the clients ran an `UPDATE` with a parameter in autocommit, while other connections inserted matching rows. It failed with 40001 in 15 of 15 tries, and through psycopg in none.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q22: the proxy reported a conflict as a failed ASSERT
 
 **How it showed.** An independent tester of the clients ran a true `ASSERT` and an `UPDATE`, while another connection inserted a matching row. The commit failed with P0004 and not 40001, so a program would not have tried again.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q23: a cursor outlived the rollback of its transaction
 
 **How it showed.** An independent tester of the clients suspected it, and a comparison with PostgreSQL 15 confirmed it. After `ROLLBACK`, or a commit that failed, the proxy still fetched from a cursor that the transaction had declared `WITH HOLD`.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q24: a portal reported a write or a commit that it had not made
 
 **How it showed.** The work on [Q23](2027-01-06-bug-Q23-a-cursor-outlived-its-rollback.md) found three more differences from PostgreSQL in the extended protocol.

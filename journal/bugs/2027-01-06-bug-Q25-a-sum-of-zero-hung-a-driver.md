@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q25: a sum of 0 hung Go's pgx
 
 **How it showed.** An independent tester of the clients ran `SELECT sum(n)` through the proxy with pgx. If the sum was 0 the driver never returned, and used a whole core. JDBC, asyncpg and psycopg were not affected.

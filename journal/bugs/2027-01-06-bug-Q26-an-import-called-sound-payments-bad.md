@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q26: an import called sound payments bad
 
 **How it showed.** An independent tester of the clients imported three true histories of 30,000 entries under `solvency.sql`. No fund was overdrawn after any line, but 0, 11 and 26 payments were left out and named as bad, with exit code 1.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # Q27: a join on many keys aborts for a row that it never read
 
 **How it showed.** An independent tester of the clients joined on two columns at the keys (1, 1) to (33, 33), while another client changed the row at (1, 2). The commit aborted. With 32 keys it committed. Nothing is lost or wrong.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q28: a word in a literal opened a failed transaction
 
 **How it showed.** An independent tester called JDBC's `getSQLKeywords` on a connection in autocommit. It was refused, and so was every later statement, with 25P02, until a `ROLLBACK`.

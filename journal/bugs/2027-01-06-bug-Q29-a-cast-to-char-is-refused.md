@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q29: SQLAlchemy cannot reflect through asyncpg
 
 **How it showed.** In an independent tester's run, the reflection of tables, columns and constraints was refused with 0A000: "the proxy does not support the type char here". It had failed at 21a762c too, with an error from the driver.

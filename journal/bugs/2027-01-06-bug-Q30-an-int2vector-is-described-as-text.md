@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q30: SQLAlchemy cannot reflect indexes through pg8000
 
 **How it showed.** In an independent tester's run, `get_indexes` raised a `TypeError` in SQLAlchemy. It does so through asyncpg too, and did at 21a762c.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # S6: after a disk fault that passed, all servers waited for one another's states
 
 **How it showed.** An independent tester of the server made the syncs of the state hang for 130 s on three servers of four. In another run its reads failed for 3 s on all four.

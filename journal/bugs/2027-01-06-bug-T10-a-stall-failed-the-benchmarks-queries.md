@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T10: a stall of the machine failed the benchmark's queries, and so a test
 
 **How it showed.** `bench: visits_are_cut_short_before_any_query_lacks_a_socket` failed once on a very busy machine. Pausing its load process for a second makes it fail too: 243 queries were not sent.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T11: a server said `ready` before its first vote
 
 **How it showed.** An independent tester of the documented procedures removed the `data` of one of 4 servers, waited for `ready`, and at once killed that server and another.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # T6: strict reads were sound only for clocks that were 500 ms apart
 
 **How it showed.** An independent review read the argument for `--strict`. It allowed honest clocks 500 ms, where the guarantees allow a second.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y10: a liar that withheld the state that it offered kept a server from its own data
 
 **How it showed.** An independent tester of [S6's fix](2027-01-06-bug-S6-all-servers-waited-for-one-anothers-states.md) read it in the code, and tests have since shown it.

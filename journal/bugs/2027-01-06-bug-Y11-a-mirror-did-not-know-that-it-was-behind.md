@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y11: a mirror that was far behind said that it was ready, with no lag
 
 **How it showed.** The independent tester who found [Y7](2027-01-06-bug-Y7-a-mirror-flooded-its-own-link.md) saw `lag_ms` of 0 on a mirror that was 673 blocks behind.

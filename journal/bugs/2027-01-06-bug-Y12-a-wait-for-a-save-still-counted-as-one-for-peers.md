@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y12: a wait for the server's own save could still count as a wait for its peers
 
 **How it showed.** `passing_faults::a_slow_save_is_not_taken_for_blocks_that_peers_lack`, the test of [S6](2027-01-06-bug-S6-all-servers-waited-for-one-anothers-states.md), failed in 4 runs of 24 on a busy machine.

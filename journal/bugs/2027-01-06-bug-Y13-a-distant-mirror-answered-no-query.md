@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y13: a distant mirror was ready, and answered no query
 
 **How it showed.** An independent tester of the core delayed real packets between machines. With round trips of 900 ms a mirror of a mirror refused every query with `could not get enough others to tell it the time`. At 1,200 ms a mirror of a server did too.

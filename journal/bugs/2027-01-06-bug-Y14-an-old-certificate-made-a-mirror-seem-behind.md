@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y14: a certificate of a first history made a mirror of the second seem behind
 
 **How it showed.** An independent tester of [Y11's fix](2027-01-06-bug-Y11-a-mirror-did-not-know-that-it-was-behind.md) ran a network with its dates a day ahead, and then started it again from earlier backups.

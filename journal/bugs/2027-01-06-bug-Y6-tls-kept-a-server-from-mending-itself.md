@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y6: two steps of docs/tls.md kept a server from mending itself
 
 **How it showed.** An independent tester of the operator's tools followed that page, and later damaged a running server's state.

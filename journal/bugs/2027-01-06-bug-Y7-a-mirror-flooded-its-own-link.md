@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y7: a mirror flooded its own link
 
 **How it showed.** An independent tester of the core paused a mirror for 25 s. Its downlink of 3 Mbit/s was five times what it needed. The link was full from then on, and the mirror executed no further block.

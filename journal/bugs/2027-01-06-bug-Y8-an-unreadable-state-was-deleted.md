@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y8: a state that could not be read was deleted, although it might be the last of its history
 
 **How it showed.** The fix of [K17](2027-01-06-bug-K17-a-mirror-erased-the-first-history.md) named this gap itself. A server is absent while its network starts again from backups, and its state has a confirmed row that the second history lacks.

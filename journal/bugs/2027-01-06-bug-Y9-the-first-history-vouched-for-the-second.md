@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y9: a peer on the first history could vouch for a snapshot of the second
 
 **How it showed.** [An independent review](../2027-01-06-a-fresh-review-of-the-fixes.md) read it in the code, and a test has since shown it. A server that had lost its log held the last state of a first history.

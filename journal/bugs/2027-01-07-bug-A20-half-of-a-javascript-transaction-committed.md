@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # A20: half of a JavaScript transaction committed after a value was refused
 
 **How it showed.** An independent tester ran the two legs of a transfer in `transact`, and caught and logged the error of each. The credit's amount was `10.5`, which cannot be a parameter.

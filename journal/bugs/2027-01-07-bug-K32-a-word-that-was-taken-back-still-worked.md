@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K32: the word for a second history still worked after it was taken back
 
 **How it showed.** An independent tester of the operator's tools restored servers from backups, and gave each `troth disk vouch --despite-lost-votes`. Then, as an operator would who has learned that whole disks are left, it ran

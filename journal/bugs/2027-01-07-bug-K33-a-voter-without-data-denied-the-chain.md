@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K33: a server that knew that it had voted said that no round had ended
 
 **How it showed.** An independent tester of the operator's tools let three servers of four lose their disks and run `troth cluster join` again. The fourth was whole, but started before its `data` was mounted.

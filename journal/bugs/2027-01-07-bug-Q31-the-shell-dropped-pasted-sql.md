@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q31: the shell dropped SQL that was pasted after a backslash command
 
 **How it showed.** Inside a transaction, an independent tester pasted `\timing on` and a debit as two lines, typed the credit, and committed. Only the credit was written.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q32: a repeated import reported rows that had been deleted
 
 **How it showed.** An independent tester reloaded a table by `DELETE` and `troth import`, with a file that the same home had imported before.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q33: a repeated import passed over a fork
 
 **How it showed.** An independent tester imported 500 rows, started the network again from older backups, and ran the same import with the same home.

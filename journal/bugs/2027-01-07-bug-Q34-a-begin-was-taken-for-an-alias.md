@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q34: a `BEGIN` was taken for an alias
 
 **How it showed.** An independent tester left the `;` off `SELECT count(*) FROM t` in a script. `BEGIN; DELETE FROM t; ROLLBACK;` followed. The `DELETE` committed, and the exit code was 0.

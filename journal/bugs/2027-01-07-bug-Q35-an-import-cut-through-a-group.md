@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Q35: an import cut its batches through a group
 
 **How it showed.** An independent tester imported 800 balanced entries of three adjacent lines each, under `FOR EACH (entry) CHECK (sum(amount) = 0)`.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y15: a fork above a validator's saved state went unnoticed
 
 **How it showed.** An independent tester of the operator's tools stopped four servers just after a write, began a second history from older backups of three, and then started the fourth with its data.

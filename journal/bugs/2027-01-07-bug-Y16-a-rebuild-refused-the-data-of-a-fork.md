@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y16: `troth disk rebuild` refused the data of a server that had stopped at a fork
 
 **How it showed.** In the case of [Y15](2027-01-07-bug-Y15-a-fork-above-the-saved-state-went-unnoticed.md), a server that did stop said that its `data` had been left as it was.

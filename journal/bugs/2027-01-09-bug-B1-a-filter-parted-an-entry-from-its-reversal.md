@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B1: A filter on amounts parted an entry from its reversal
 
 **Found by** an independent test of the app in Chromium, against real servers.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B10: An expired key was shown as working
 
 **Found by** an independent test of the app in Chromium, against real servers.

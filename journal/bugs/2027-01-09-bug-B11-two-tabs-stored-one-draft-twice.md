@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B11: Two tabs stored one draft twice
 
 **Found by** an independent test of the app in Chromium, against real servers.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B12: The form changed or guessed what was typed
 
 **Found by** an independent test of the app in Chromium, against real servers.

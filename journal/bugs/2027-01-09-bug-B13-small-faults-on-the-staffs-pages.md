@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B13: Small faults on the staff's pages
 
 **Found by** an independent test of the app in Chromium, against real servers.

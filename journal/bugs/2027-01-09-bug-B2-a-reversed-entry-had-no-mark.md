@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B2: A reversed entry had no mark in a statement or a saved file
 
 **Found by** an independent test of the app in Chromium, against real servers.

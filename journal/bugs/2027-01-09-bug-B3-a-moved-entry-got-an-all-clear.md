@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B3: "No entry was changed" was shown above an entry that had been moved there
 
 **Found by** an independent test of the app in Chromium, against real servers.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B4: Without closed books, an entry's page hid its reversal from donors
 
 **Found by** an independent test of the app in Chromium, against real servers.

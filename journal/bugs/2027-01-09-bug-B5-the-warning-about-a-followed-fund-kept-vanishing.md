@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B5: The warning that a followed fund cannot be checked kept vanishing
 
 **Found by** an independent test of the app in Chromium, against real servers.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B6: My gifts showed one donor's number above another's gifts
 
 **Found by** an independent test of the app in Chromium, against real servers.

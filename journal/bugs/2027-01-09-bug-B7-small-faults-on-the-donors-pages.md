@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B7: Small faults on the donors' pages
 
 **Found by** an independent test of the app in Chromium, against real servers.

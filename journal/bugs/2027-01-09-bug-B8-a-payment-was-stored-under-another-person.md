@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B8: A payment was stored for good under another person
 
 **Found by** an independent test of the app in Chromium, against real servers.

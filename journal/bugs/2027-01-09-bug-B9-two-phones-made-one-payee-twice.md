@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # B9: Two phones made one payee twice
 
 **Found by** an independent test of the app in Chromium, against real servers.

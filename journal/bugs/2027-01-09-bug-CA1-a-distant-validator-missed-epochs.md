@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CA1: a distant validator never learnt of an epoch
 
 **Found by** an independent test with delayed links.

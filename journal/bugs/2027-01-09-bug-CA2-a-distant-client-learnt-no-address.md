@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CA2: a client on a slow link never learnt the validators' addresses
 
 **Found by** an independent test with delayed links.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CA3: a distant client never connected
 
 **Found by** an independent test of links with delay.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CA4: a distant validator never rejoined while the chain moved
 
 **Found by** an independent test with delayed links.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CA5: a long answer failed at a long round trip
 
 **Found by** an independent test of links with delay.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CB1: `--save` kept an answer that showed own writes
 
 **Found by** an independent test of the clients and the proxy.

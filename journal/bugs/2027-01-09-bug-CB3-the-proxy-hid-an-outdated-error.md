@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CB3: a new proxy refused a query on an added column every time
 
 **Found by** an independent test of the clients and the proxy.

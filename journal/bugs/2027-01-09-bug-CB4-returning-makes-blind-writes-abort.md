@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CB4: `INSERT ... RETURNING` makes a transaction without a query abort
 
 **Found by** an independent test of the clients and the proxy.

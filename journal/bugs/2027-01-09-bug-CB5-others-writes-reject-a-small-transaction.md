@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CB5: others' writes have a small transaction rejected for too much work
 
 **Found by** an independent test of the clients and the proxy.

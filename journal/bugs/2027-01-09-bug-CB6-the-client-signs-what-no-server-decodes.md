@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CB6: the client sends and signs conditions that no server decodes
 
 **Found by** an independent test of the clients and the proxy.

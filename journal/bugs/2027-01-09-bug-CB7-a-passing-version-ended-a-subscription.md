@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CB7: a version that no state held ended a subscription
 
 **Found by** an independent test of the clients and the proxy.

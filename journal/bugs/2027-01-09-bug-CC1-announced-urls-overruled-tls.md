@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC1: turning TLS on cut off validators that had announced a URL
 
 **Found by** an independent test of the guides.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC10: a founder that loses its disk finds no peer once the others have left
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC2, G48: nobody looked for a validator that had only moved
 
 **Found by** an independent test of the guides. G48 was a known limit.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC3: `troth mirror` deleted files that were not its own
 
 **Found by** an independent test of the operator's tools.

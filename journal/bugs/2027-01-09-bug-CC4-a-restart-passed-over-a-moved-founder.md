@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC4: a restart from copies passed over an intact founder that had moved
 
 **Found by** an independent test of the guides.

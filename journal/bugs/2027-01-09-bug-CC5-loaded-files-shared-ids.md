@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC5: A second loaded file got the first one's generated ids
 
 **Found by** an independent test of the tools for operators.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC6: a renewal that no client accepts replaces a good certificate
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC7: a superseded proposal is shown as open
 
 **Found by** an independent test of the operator's tools.

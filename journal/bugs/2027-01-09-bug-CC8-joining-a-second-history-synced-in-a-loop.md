@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC8: a validator that joined a second history with its old log ran state syncs in a loop
 
 **Found by** an independent test of the operator's tools.

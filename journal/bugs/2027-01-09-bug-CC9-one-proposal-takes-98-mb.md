@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CC9: one proposal takes 98 MB of a quota
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CD1: a pipeline's dry runs took quadratic quota
 
 **How it showed.** An independent test of D6's fix fetched 100 ids in one psycopg pipeline outside `BEGIN`. That took 2.8 MB of quota and 25 s, against 0.1 MB and 1.4 s before the fix.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # CD2: a dry run aborted its own commit
 
 **How it showed.** An independent test of D6's fix read its own row of `troth_quotas`, and then flushed a write in the same pipeline. The id came back, and nothing was stored.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # CD3: slow replies shorten a chosen expiry
 
 **How it showed.** An independent test of E8's fix delayed replies by 4.5 s. Each write with `--expire 3` then expired, and was truly reported so.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # D1: an upsert went by a dropped UNIQUE, and left rows out
 
 **Found by** two independent tests, of the clients and of writes. The second called it W1.

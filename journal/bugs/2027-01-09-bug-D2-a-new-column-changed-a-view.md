@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # D2: a new column changed a view
 
 **Found by** two independent tests, of the clients and of answers. The second called it V2.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # D3: a new subscriber to `SELECT *` missed an added column
 
 **Found by** an independent test of the clients and the proxy.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # D4: the proxy answered by an old schema
 
 **Found by** an independent test of the clients and the proxy. R4 has the same cause, and failed a query at a new label.

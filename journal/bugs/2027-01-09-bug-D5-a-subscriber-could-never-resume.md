@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # D5: a subscriber behind many unwanted rows could never resume
 
 **Found by** an independent test of the clients and the proxy.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # D6: drivers lost a rejection that came only at Sync
 
 **Found by** an independent test of the clients and the proxy.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # D7: the bindings sent a write after its cancellation had returned
 
 **How it showed.** An independent test of the SDKs timed writes out, found nothing outstanding, and paid again. 87 of 160 invoices were paid twice.

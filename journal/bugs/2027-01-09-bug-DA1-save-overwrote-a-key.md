@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DA1: `troth sql --save` overwrote a key
 
 **Found by** an independent test of the commands.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DA2: a larger committee kept small servers from their next start
 
 **Found by** an independent test of changes of epoch under a cap on memory.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DA3: a process believed a jump of its clock once it changed its role
 
 **Found by** an independent test of changes of epoch.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DB1: a liar flooded a Node program through an idle connection
 
 **Found by** an independent test of the fix of M5, which caused it. No release has it.

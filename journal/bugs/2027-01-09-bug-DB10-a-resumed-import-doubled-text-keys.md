@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DB10: A resumed import stored lines twice
 
 **Found by** an independent test of the earlier fixes to imports.

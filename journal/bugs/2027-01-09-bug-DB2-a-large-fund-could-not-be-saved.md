@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DB2: After one reversal, a large fund's statement could not be saved
 
 **Found by** an independent test of the app in Chromium, against real servers. No release had it.

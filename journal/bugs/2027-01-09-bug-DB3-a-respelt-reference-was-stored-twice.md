@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DB3: A reference that a spreadsheet had saved was stored twice
 
 **Found by** an independent test of the earlier fixes to imports.

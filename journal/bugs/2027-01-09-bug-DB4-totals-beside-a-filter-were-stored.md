@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DB4: Totals and balances were stored beside a filter, a footer or a count
 
 **Found by** an independent test of the earlier fixes to imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DB5: A payment with a reference was skipped as a total
 
 **Found by** an independent test of the earlier fixes to imports. No release had it.

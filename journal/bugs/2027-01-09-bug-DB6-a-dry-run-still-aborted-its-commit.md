@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # DB6: a dry run still aborted its own commit
 
 **Found by** an independent test of [the earlier fix](2027-01-09-bug-CD2-a-dry-run-aborted-its-own-commit.md).

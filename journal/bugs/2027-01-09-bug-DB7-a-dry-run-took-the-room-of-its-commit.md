@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DB7: a dry run took the last room of its key
 
 **Found by** an independent test of the proxy's dry runs.

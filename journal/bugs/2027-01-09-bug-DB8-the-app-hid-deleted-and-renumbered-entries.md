@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DB8: The app hid deleted and renumbered entries
 
 **Found by** an independent test of the app in Chromium, against real servers.

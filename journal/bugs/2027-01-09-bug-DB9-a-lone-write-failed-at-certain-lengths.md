@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # DB9: a lone write failed if its messages ended near 8 KiB
 
 **Found by** an independent test of the proxy with pg8000.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # DC1: one validator's plain restore halted a second history
 
 **Found by** an independent test of the guides' recipes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DC2: a validator without data that started with a restored quorum did not vote
 
 **Found by** an independent test of the guides' recipes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DC3: a mirror looked for moved validators only once
 
 **Found by** an independent test of the guides' recipes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DC4: a recovery hung if the intact validators had all moved
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DF1: a `\copy` that ended in `;` was refused
 
 **Found by** an independent test of the proxy's fixes.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # DF2: writes by `\gset` and `\gexec` were refused
 
 **Found by** an independent test of the proxy's fixes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DF3: `psql -1` committed half of a script's second transaction
 
 **Found by** an independent test of the proxy's fixes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DF4: A total was stored because its reference was filled
 
 **Found by** an independent test of the latest fixes. No release had it.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DF5: a dry run rejected a double entry after its first line
 
 **Found by** an independent test of the proxy's fixes.

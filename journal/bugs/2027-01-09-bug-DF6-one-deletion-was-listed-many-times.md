@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DF6: One deletion was listed many times
 
 **Found by** an independent test of the latest fixes. No release had it.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DF7: Two codes were taken for one date
 
 **Found by** an independent test of the latest fixes. No release had it.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # DF8: a lone write fails if its Sync is late
 
 **Found by** an independent test of the proxy's fixes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DG1: a copy halted a second history that had passed its height
 
 **Found by** an independent review of DC1's fix, before it was merged.

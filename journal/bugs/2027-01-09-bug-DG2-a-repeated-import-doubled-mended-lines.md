@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DG2: a repeated import doubled lines that another file had mended
 
 **Found by** an independent review of U16's fix, before it was merged.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DL1: a long reply over TLS passed for a lie
 
 **Found by** one failure of `tls::requests_and_replies_of_many_records_share_a_connection` in CI, after the same code had passed twice. The fix of M6 caused it, and no release has it.

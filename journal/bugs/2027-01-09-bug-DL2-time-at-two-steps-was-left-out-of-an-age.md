@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DL2: time at two steps was left out of an answer's age
 
 **Found by** the test that delays each step of a request in turn.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DL3: a silenced twin gave contradictory advice
 
 **Found by** an independent test, as a lead.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DL4: a backup kept its first addresses
 
 **Found by** an independent test, as a lead.

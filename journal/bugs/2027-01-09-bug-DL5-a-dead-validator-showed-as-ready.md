@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DL5: a validator that was down showed as ready
 
 **Found by** an independent test, as a lead.

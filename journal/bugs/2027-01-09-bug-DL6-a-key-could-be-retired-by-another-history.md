@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DL6: a key could be retired by the proofs of another history
 
 **Found by** an independent test, by reading.

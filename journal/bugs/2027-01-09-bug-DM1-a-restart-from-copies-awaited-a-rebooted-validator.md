@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DM1: a restart from copies waited if its intact validator had rebooted
 
 **Found by** an independent test that followed the guides under the restart rule.

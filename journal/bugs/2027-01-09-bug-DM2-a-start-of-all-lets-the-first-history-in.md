@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DM2: if all start together, a validator of the first history halts the second
 
 **Found by** an independent test that followed the guides under the restart rule.

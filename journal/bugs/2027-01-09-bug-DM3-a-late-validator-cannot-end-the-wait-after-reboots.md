@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DM3: a late validator with the first history's proofs cannot end the wait after reboots
 
 **Found by** an independent test that followed the guides under the restart rule.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DR1: an admission just after a power cut halted the chain
 
 **Found by** an independent review of the restart rule, on real processes, before it was merged.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DR2: a kill during the first start lost its word
 
 **Found by** an independent review of the restart rule, on real processes, before it was merged.

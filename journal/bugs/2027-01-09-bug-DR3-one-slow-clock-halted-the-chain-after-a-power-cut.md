@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # DR3: one slow clock halted the chain after a power cut on all
 
 **Found by** an independent review of the restart rule, on real processes, before it was merged.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E1: one flipped bit in a home gave a wrong verified answer
 
 **How it showed.** An independent test of what clients remember flipped the scale of a column in the stored catalogue. 125.50 was verified as 12.55, and a write of 20.00 stored 200.00.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E10: a storage that was cleared during a request stopped a client for good
 
 **Found by** an independent test of what lies between a phone and the validators.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E11: a transaction committed over a row with a new label
 
 **Found by** an independent test of what lies between a phone and the validators.

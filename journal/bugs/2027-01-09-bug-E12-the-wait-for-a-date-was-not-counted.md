@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E12: the wait for a saved answer's date was not counted
 
 **Found by** an independent test of what lies between a phone and the validators.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E13: the client's own work counted towards no age or timeout
 
 **Found by** an independent test of what lies between a phone and the validators.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E14: the rows of a stall went by an old schema
 
 **Found by** an independent test of what lies between a phone and the validators. A test of the clients added CB2.

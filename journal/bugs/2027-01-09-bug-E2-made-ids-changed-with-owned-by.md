@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E2: Adding `OWNED BY` made an overlapping export be stored twice
 
 **Found by** an independent test of clients across changes and delays.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E3: An import planned on a state of any age
 
 **Found by** an independent test of clients across changes and delays.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E4: a transaction's own `DELETE ... LIKE` was shown without a new label
 
 **Found by** an independent test of what lies between a phone and the validators.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E5: valid SQL was refused by an old catalogue
 
 **Found by** an independent test of what lies between a phone and the validators.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E6: a busy page got an answer over `maxAnswerAgeMs`
 
 **Found by** an independent test of what lies between a phone and the validators.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E7: a transaction's later query looked new
 
 **Found by** an independent test of what lies between a phone and the validators.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # E8: a write committed after its `--expire`
 
 **Found by** an independent test of what lies between a phone and the validators.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # E9: a stalled download hung `connect`
 
 **Found by** an independent test of what lies between a phone and the validators.

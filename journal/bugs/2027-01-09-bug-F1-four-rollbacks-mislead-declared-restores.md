@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # F1: four undeclared rollbacks fork twelve validators
 
 **Found by** an independent test of old disks.

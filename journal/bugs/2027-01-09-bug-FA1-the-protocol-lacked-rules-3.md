@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FA1: the protocol did not list rules 3
 
 **Found by** an independent test of the core against the promises.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FA2: the statement after `SET RULES 3` was read by rules 2
 
 **Found by** an independent test of the core against the promises.

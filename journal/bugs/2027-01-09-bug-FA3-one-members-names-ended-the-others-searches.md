@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FA3: one member's payees made others' searches fail
 
 **Found by** an independent test of the core against the promises.

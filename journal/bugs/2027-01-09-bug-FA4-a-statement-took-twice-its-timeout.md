@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FA4: a statement that named a new column took up to twice its timeout
 
 **Found by** a record of requests, in an independent test of the core against the promises.

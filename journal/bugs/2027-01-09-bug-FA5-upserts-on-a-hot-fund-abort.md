@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # FA5: upserts on a hot fund abort each other
 
 **Found by** an independent test of the core against the promises.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB1: A mapping's filters misread amounts and dates
 
 **Found by** an independent test of the clients and connectors.

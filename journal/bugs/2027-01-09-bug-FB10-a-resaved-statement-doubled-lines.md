@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB10: A statement that a spreadsheet had saved doubled some lines
 
 **Found by** an independent test of the clients and connectors.

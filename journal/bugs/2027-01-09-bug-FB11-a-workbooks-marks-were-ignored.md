@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB11: A debit's format and a workbook's epoch were ignored
 
 **Found by** an independent test of the clients and connectors.

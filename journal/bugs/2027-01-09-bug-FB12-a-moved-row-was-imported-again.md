@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB12: A row that was moved to another fund was imported again
 
 **Found by** an independent test of the clients and connectors.

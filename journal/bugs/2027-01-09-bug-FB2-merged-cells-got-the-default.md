@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB2: Rows under a merged cell got the default
 
 **Found by** an independent test of the clients and connectors.

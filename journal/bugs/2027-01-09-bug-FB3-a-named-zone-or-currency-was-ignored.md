@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB3: A zone in a heading and a column of currencies were ignored
 
 **Found by** an independent test of the clients and connectors.

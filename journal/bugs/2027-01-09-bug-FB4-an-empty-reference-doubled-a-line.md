@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB4: Lines with an empty reference were stored again
 
 **Found by** an independent test of the clients and connectors.

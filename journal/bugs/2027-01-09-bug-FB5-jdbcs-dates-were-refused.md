@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB5: JDBC's `setDate` was always refused
 
 **Found by** an independent test of the clients and connectors.

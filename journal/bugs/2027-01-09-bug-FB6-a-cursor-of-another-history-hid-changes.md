@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # FB6: a cursor of another history hid changes
 
 **Found by** an independent test of the clients and connectors.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB7: UTF-8 under a mapping's encoding was garbled and doubled
 
 **Found by** an independent test of the clients and connectors.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB8: A half-converted column was stored with swapped dates
 
 **Found by** an independent test of the clients and connectors.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FB9: Two ditto marks swallowed a line
 
 **Found by** an independent test of the clients and connectors.

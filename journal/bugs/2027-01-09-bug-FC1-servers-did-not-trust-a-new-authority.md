@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FC1: running servers did not trust a new TLS authority
 
 **Found by** an independent test of the operator's tools.

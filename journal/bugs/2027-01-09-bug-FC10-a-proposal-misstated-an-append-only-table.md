@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FC10: `proposal show` misstated an append-only table
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FC11: `cluster join` refused a new volume
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FC12: `cluster join --running` took a member's key
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FC2: a candidate that could not vote was admitted
 
 **Found by** an independent test of the operator's tools.

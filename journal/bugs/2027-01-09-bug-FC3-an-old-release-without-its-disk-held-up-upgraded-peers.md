@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # FC3: an earlier release without its disk holds up upgraded peers
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FC4: Rows of quoted blanks were dropped
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FC5: a damaged log was called whole
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # FC6: a validator that moved back kept its dead address on the chain
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # FC7: a start erased the intact blocks behind one damaged byte
 
 **Found by** an independent test of the operator's tools.

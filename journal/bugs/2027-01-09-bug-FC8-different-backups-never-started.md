@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FC8: validators with different backups never started
 
 **Found by** an independent test of the operator's tools.

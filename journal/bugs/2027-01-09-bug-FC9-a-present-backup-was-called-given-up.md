@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FC9: a backup of the present history was refused as given up
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD1: Merged cells defeated a filter
 
 **Found by** an independent test of the import fixes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD10: a `\gset` switched the guard against cuts off
 
 **Found by** an independent test of G10's and DF2's fix, which caused it.

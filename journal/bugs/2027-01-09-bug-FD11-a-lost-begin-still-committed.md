@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD11: a write whose `BEGIN` was lost still committed
 
 **Found by** an independent test of G12's fix.

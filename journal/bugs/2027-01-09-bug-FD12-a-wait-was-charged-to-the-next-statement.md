@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD12: a failed statement's wait was charged to the next
 
 **Found by** an independent test of FA4's fix, which caused it.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD13: Two corrections reopened cases
 
 **Found by** an independent test of the import fixes.

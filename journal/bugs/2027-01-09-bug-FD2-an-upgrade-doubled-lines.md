@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD2: An upgrade doubled lines
 
 **Found by** an independent test of the import fixes.

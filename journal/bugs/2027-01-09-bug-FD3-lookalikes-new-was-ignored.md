@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD3: `--lookalikes new` was ignored
 
 **Found by** an independent test of the import fixes.

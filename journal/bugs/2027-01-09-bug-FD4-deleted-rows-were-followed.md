@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD4: Deleted rows were followed to another fund
 
 **Found by** an independent test of the import fixes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD5: The wrong column of currencies counted
 
 **Found by** an independent test of the import fixes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD6: Round thousands slipped through
 
 **Found by** an independent test of the import fixes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD7: Changed lines with no key were doubled
 
 **Found by** an independent test of the import fixes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD8: Sound files were refused
 
 **Found by** an independent test of the import fixes.

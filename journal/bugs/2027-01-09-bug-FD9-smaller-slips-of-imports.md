@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FD9: Smaller slips of imports
 
 **Found by** an independent test of the import fixes.

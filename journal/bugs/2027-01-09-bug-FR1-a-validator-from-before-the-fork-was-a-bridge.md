@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FR1: a validator from before the fork carried the first history past the handshake
 
 **Found by** an independent review of the handshake, on real processes.

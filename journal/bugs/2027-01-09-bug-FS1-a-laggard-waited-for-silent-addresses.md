@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FS1: a laggard kept the chain waiting while it asked silent addresses
 
 **Found by** [the storms of absences](../2027-01-09-the-simulator-runs-whole-processes.md), in their slowest seeds.

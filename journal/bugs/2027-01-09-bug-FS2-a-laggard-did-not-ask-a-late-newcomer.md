@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FS2: a laggard that pulled blocks never asked a newcomer that started later
 
 **Found by** [the storms of absences](../2027-01-09-the-simulator-runs-whole-processes.md), in their slowest seeds.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # FS3: a fresh snapshot was given up within seconds
 
 **Found by** the project's own tests, of which one failed in 2 of 7 runs.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G1: copies that went unnoticed
 
 **Found by** a reading of the manual, which listed them. Each could vote twice.

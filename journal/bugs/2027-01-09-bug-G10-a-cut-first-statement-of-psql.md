@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G10: a first statement that was cut off ran through psql
 
 **Found by** an independent review that cut scripts at every byte.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G11: `psql -1` and `COPY` stored the first part of a cut script
 
 **Found by** an independent review that cut scripts at every byte.

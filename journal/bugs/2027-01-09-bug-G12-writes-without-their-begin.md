@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G12: writes whose `BEGIN` was lost committed one by one
 
 **Found by** an independent review of damaged scripts.

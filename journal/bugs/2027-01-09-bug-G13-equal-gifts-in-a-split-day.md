@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G13: Two equal gifts in exports that split a day were taken for one
 
 **Found by** a review of the known issues.

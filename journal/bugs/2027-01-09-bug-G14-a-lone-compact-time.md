@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G14: A lone date without separators was taken for unix seconds
 
 **Found by** a review of the known issues.

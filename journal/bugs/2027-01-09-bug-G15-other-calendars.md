@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G15: Years of other calendars were stored as ours
 
 **Found by** a review of the known issues.

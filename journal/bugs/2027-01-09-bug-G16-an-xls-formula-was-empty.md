@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G16: An xls formula that was never computed was stored as NULL
 
 **Found by** a review of the known issues.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G17: A repeated import counted rows that had been deleted
 
 **Found by** a review of the known issues.

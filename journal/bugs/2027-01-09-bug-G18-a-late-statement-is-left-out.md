@@ -1,3 +1,7 @@
+---
+state: limit
+---
+
 # G18: a transaction commits without a statement that comes late (cannot be fixed)
 
 **Found by** a review of the SDKs. It was a known limit. [An earlier entry](../2027-01-08-a-transaction-belongs-to-one-task.md) has the ways that were closed.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G19: the proxy ignored `search_path`
 
 **Found by** a review of the documented limits.

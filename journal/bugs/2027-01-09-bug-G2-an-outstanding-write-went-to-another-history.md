@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G2: a write for a copy of a network was sent to the original
 
 **How it showed.** The manual warned of copies, and an independent test of old disks showed the loss. A `DELETE` on a staging copy was interrupted. `troth outcome` for the real network then reported a fork, after the real network had executed the `DELETE`.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G20: a lost race for an id passed for a failed guard
 
 **Found by** a review during the work on the fuzzer.

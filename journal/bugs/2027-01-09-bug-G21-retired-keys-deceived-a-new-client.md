@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G21: retired keys deceived a new client, although a listed validator was honest
 
 **Found by** an independent test of rolled-back disks, on real processes. It was a known limit.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G22: outside Linux, other users could write with the proxy's key
 
 **Found by** a review of the documented limits.

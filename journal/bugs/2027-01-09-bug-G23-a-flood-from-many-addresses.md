@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G23: a stranger with many addresses keeps new clients out (open)
 
 **Found by** reading the threat model, which admits it.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G24: a stolen staff key could use up its member's quota
 
 **Found by** a review of the documented limits.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G25: a Byzantine leader spends a member's quota
 
 **Found by** a review of the documented limits.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G26: an approval or a consent could not be taken back
 
 **Found by** a review of the documented limits.

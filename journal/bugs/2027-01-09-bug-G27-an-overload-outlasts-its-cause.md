@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G27: an overload outlasts a shortage of processor time
 
 **Found by** an independent test of overload, after one benchmark had collapsed.

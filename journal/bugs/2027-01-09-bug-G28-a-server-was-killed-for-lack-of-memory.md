@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G28, G92, G80: a server was killed for lack of memory, and did not say so
 
 **Found by** a comparison of the promises and the fault tests with those of the first release.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G3: an operator's word can be wrong
 
 **Found by** a review of the guides.

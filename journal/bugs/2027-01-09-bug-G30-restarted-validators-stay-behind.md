@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G30: restarted validators stay behind on busy cores
 
 **Found by** an independent test of overload, after a check of the promises had seen it.

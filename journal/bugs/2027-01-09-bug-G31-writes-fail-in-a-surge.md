@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G31: one laggard makes writes fail in a surge
 
 **Found by** an independent test of overload, after a benchmark had seen it.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G32: reads stop after all machines were frozen (open)
 
 **How it shows.** All wall clocks jump by an hour, rightly, and the monotonic clocks do not. No validator signs the time for six minutes. This is the cost of the fix of [K8](2027-01-05-bug-K8-fast-clocks-stop-the-chain-until-their-date.md).

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G33: after a power cut, a `chmod` halted the chain
 
 **Found by** a reading of the manual, which admitted it.

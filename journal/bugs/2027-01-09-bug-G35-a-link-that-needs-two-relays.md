@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G35: a missing link that needs two relays stops the chain (open)
 
 **How it shows.** Of five validators one is dead, and the others' links form a line. No write commits. With the line closed to a ring, writes do.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G36: A small workbook took an import gigabytes
 
 **Found by** a review of the known issues.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G37: the proxy could fill its disk or its memory
 
 **Found by** a review of the documented limits.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G38: a faulty server ends a query with the proof of a stall that is over
 
 This was known as a price of [the proof of a stall](../2027-01-08-a-proof-of-a-stall.md).

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G4: a validator that was restored just before a change of validators counts among the f
 
 **Found by** reading, when epochs were built. Storms of rollbacks met it again, after a vouching.

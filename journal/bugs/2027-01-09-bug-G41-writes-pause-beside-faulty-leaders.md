@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G41, G62: writes pause beside faulty leaders, and after a short outage (open)
 
 **G41.** [On real processes](../2027-01-08-changes-among-traitors.md), replacing three of twelve validators beside three liars paused writes for up to 7.4 s, on a very crowded machine. The simulator, which now runs the real newcomers, did not reach 5 s.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G42: faulty servers delay a subscriber for over 2 s
 
 **Found by** the scenario `subscriptions`, whose p99 was 6.3 s on seed 465108.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G44, G45: one party slows the others' writes
 
 **Found by** a review of the documented limits.

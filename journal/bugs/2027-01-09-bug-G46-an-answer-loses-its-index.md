@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G46: a long answer can fail if its index is dropped
 
 **Found by** a review of the documented limits.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G47: a client used only as many validators as its file listed
 
 **Found by** reading. It was a known limit.

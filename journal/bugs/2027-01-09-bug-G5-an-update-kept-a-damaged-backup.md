@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G5: updates succeeded on a damaged backup
 
 **How it showed.** The manual admitted it, and an independent test of backups reproduced it. After one flipped bit, three updates exited with 0, and the restore failed.

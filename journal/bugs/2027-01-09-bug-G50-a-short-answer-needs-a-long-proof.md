@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G50: a short answer can need more proof than a phone accepts
 
 **Found by** measurements of audit questions.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G51: old folders pass for current after a `chmod`
 
 **Found by** an independent test of old disks, after the manual had admitted it.

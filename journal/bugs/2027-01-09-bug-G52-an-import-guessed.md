@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G52: An import guessed in documented cases
 
 **Found by** a review of the known issues.

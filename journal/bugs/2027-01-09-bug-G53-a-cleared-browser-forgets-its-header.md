@@ -1,3 +1,7 @@
+---
+state: limit
+---
+
 # G53: a browser whose storage was cleared forgets its newest header (cannot be fixed)
 
 **Found by** a review of the promises. It was a known limit.

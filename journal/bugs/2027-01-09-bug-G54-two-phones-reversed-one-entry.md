@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G54: Two phones reversed one entry
 
 **Found by** a review of the known issues.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G56: any page of the app's origin can sign with its staff key
 
 **Found by** a review of the documents.

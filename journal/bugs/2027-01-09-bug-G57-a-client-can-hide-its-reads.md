@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G57: an altered client commits over a conflict
 
 **Found by** a review of the documented limits.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G58: old data piled up after ordinary power cuts
 
 **Found by** a review of the code.

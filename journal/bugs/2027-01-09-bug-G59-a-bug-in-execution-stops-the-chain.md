@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G59: a bug in execution would stop the chain
 
 **Found by** a review of the documented limits.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G6: a backup cannot restart a network whose validators have left
 
 **Found by** a review of the guides.

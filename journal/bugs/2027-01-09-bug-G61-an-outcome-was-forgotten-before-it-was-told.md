@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G61: a write's outcome was forgotten before it was told
 
 **Found by** a review of the JavaScript package. It was a known limit.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G64: a network of 0.1.0 with a nearly full catalogue never upgrades (open)
 
 **How it shows.** The closing block adds the tables of governance to the catalogue. If that would pass 1 MiB, the network stays under rules 1, with all its data, and its validators warn.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G65: a sheet stayed open after Back
 
 **Found by** a browser test that failed once in CI.

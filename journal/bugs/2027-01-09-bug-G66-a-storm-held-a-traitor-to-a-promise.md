@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G66: a storm held a traitor to a promise
 
 **Found by** one of 2,200 storms, on seed 92612187.

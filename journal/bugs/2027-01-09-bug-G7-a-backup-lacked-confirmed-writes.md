@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G7: a backup lacked confirmed writes, and passed its check
 
 **How it showed.** The manual admitted it, and an independent test of old disks and backups reproduced it. One validator was paused for 12 s, and the other three were out of reach. `backup take` exited with 0 at height 10, where 55 had been confirmed.

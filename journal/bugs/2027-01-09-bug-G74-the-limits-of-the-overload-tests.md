@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G74 to G77, G79, G81, G82, PR1 and PR4: tests and promises about overload had been loosened
 
 **Found by** an independent comparison of the tests and documents with the first release's.

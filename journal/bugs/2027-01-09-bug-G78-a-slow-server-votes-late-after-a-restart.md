@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G78: a slow server votes late after a restart with a wrong clock
 
 **Found by** a storm, on seed 81830543.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G8: a mount id that was reused let a state sync drop another history's writes
 
 **Found by** a review of the code. It was not staged, since that takes an old kernel.

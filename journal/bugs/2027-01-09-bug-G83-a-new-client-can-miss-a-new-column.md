@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G83: a new client can miss a column that was just added
 
 **Found by** a test of the JavaScript package that failed by chance.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G85: one staff key uses up the receipts of others
 
 **Found by** the scenario `key-scopes`, once its first workload was restored.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G89: slow peers passed for a full link
 
 **How it showed.** An independent stress test starved eleven validators of processor time. The twelfth, on the loopback device, let as few as 12% of the attempts to connect pass.

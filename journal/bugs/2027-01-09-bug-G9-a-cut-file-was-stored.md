@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # G9: A file that was cut in its last field was stored
 
 **Found by** a review of the known issues.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # G94: an assertion of the engine passes for damage
 
 **Found by** a review of the engine's source.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G96: a disk that hung stalled `/livez`
 
 **Found by** a review of the monitoring, by reading.

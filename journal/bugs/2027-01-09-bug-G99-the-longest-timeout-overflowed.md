@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # G99: the longest timeout overflowed
 
 **Found by** a review of the client.

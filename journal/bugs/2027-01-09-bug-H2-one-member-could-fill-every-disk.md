@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # H2: under the default quota, one member could fill every validator
 
 **How it showed.** It was a known issue. An independent stress test then filled a small disk with plain inserts, at 10 MB of quota a second, and all four validators exited.

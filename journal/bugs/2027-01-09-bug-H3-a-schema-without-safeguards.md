@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # H3, H5: without safeguards, a member takes others' ids and inflates their answers
 
 **Found by** a review of the documented limits.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # H4: the founder of a trial network holds every key
 
 **Found by** a review of the documented limits.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # K11: rows that survived only in a state could not be read out
 
 **Found by** a review of [the first fix](2027-01-06-bug-K11-a-network-could-not-start-from-its-backups.md).

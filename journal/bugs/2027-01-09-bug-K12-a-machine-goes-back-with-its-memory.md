@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # K12: a machine that goes back together with its memory votes twice
 
 **Found by** reading, as what [the first fix of K12](2027-01-06-bug-K12-a-rollback-brought-a-vouching-back.md) left. [The restart rule](../2027-01-09-the-restart-rule.md) leaves it too, since the copy in memory comes back with the disk.

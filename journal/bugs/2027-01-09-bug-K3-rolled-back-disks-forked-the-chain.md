@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K3: rolled-back disks forked the chain
 
 **Found by** an independent test of old disks. [An earlier fix](2027-01-05-bug-K3-restored-servers-voted-twice.md) had covered only the restores that leave a trace or are declared.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K33: a second chain began from the genesis
 
 **Found by** an independent test of old disks.

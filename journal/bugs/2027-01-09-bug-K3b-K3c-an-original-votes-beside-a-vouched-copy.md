@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # K3b, K3c: an original votes beside a copy that was vouched for
 
 **Found by** the reviews of [takeovers and the lease](2027-01-05-bug-K3-restored-servers-voted-twice.md). Both need a liar, and an original that runs although an operator has vouched for its copy.

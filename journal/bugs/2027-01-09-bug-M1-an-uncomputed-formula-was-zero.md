@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # M1: An xlsx formula that was never computed was stored as 0
 
 **Found by** a review of the code.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # M2: a new key that could not be read was deleted
 
 **Found by** an independent review of the code, which then showed it on the real program.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # M3: a backup's `network.json` stayed empty
 
 **How it showed.** An independent review of the code had a first `take` meet a full disk. The next `take` and `check` exited with 0, and the file had 0 bytes.

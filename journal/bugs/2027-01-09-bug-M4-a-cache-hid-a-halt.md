@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # M4: an HTTP cache hid a halt from `troth status` and `/readyz`
 
 **How it showed.** An independent review put Varnish, as it comes, before four validators. 30 s after all were killed, `troth status` exited with 0 and every `/readyz` passed.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # M5: one lying server killed a Node program with one short reply
 
 **How it showed.** An independent review of the libraries' edges sent a head with six `content-encoding` values and an unfinished body. Node 20.20 exited on an unhandled `error` event, which no `catch` could stop.

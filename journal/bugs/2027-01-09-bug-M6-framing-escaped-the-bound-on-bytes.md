@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # M6: HTTP's framing escaped the bound on a liar's bytes
 
 **How it showed.** In an independent review, a mock server sent interim responses, or spaces after a chunk's size, without end. One `count(*)` read over 400 MiB natively, and 2.4 GiB in Node.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # M7: `lost+found` defeats the defence against a failed sync
 
 **Found by** an independent review of the code.

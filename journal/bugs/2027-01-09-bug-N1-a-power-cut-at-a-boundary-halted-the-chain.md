@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # N1: the chain halted for good if only the leaver had saved the epoch's last state
 
 **Found by** an independent test of changes of epoch, with slowed disks.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # N2, O15: a newcomer that moved was cut off for good
 
 **Found by** independent tests of epochs and of the operator's tools.

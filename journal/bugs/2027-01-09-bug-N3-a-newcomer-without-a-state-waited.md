@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # N3: a newcomer without a state waited for a block that needed its vote
 
 **Found by** an independent test of changes of epoch.

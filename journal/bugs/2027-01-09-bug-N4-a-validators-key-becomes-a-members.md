@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # N4: a validator's key can become a member's
 
 **Found by** an independent test of governance.

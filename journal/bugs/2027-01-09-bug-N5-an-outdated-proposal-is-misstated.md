@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # N5: `proposal show` misstates an outdated proposal
 
 **Found by** an independent test of governance.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # N6: a newcomer at the leaver's address linked slowly
 
 **Found by** an independent test of epochs.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # N7: a validator that had missed epochs did not vote
 
 **Found by** an independent test of changes of epoch, on real processes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # N8: a validator that had missed a change never learnt the newcomer's address
 
 **Found by** an independent test of epochs.

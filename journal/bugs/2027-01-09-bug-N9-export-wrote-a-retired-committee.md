@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # N9: `troth cluster export` wrote a retired committee
 
 **Found by** an independent test of epochs.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # O1: `troth status` passed for another network's servers
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O10: a halted chain cannot be backed up after a restart
 
 **Found by** an independent test of the operator's tools.

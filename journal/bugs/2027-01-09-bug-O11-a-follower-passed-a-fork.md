@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O11: a validator that had missed a boundary passed a fork, and deleted the last copy of a write
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # O12: admitting a newcomer whose folder had been moved halted the chain
 
 **Found by** an independent test of the operator's tools.

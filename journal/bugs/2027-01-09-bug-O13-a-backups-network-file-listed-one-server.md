@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O13: a backup's `network.json` listed only the servers of `--server`
 
 **How it showed.** An independent test of the operator's tools handed that file to the validators, as the guide says. One without data exited with `lists no peer`.

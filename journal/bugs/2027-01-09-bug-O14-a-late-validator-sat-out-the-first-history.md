@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O14: a validator that joined a restored network late abstained for as long as the backup was old
 
 **Found by** an independent test that followed the guide for backups.

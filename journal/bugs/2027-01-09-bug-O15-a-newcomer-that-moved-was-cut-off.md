@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O15: a newcomer that moved was cut off
 
 **Found by** an independent test of the operator's tools.

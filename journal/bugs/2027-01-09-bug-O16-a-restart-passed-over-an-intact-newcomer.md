@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # O16: a restart from copies passed over an intact newcomer
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O17: a first backup that was killed early counted as damaged for good
 
 **How it showed.** An independent test of the operator's tools killed a first `take` at its first sync.

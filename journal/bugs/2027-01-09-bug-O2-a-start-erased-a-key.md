@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O2: a start erased the key that a restart from an older backup needed
 
 **Found by** an independent test that followed the guide for backups word for word.

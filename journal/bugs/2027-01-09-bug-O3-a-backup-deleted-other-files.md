@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O3: `backup take` deleted files that were not its own
 
 **How it showed.** An independent test of the operator's tools gave it a folder of saved answers, such as `proof-march.json`. It exited with 0, and they were gone.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O4: `disk rebuild` stopped at the end of an epoch
 
 **Found by** an independent test that followed the guide for restoring.

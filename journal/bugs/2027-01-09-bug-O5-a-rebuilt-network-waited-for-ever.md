@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O5: a network that was rebuilt from an earlier epoch waited for ever
 
 **Found by** an independent test that followed the guide for restoring.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O6: a network could not start at new addresses once it had announced others
 
 **Found by** an independent test of the operator's tools.

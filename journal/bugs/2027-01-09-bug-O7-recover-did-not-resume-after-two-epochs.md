@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O7: `disk recover` did not resume the chain if an intact validator was two epochs behind
 
 **Found by** an independent test that followed the guide for halts.

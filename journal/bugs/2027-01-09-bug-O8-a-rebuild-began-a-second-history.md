@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # O8: rebuilt validators began a second history without an operator's word
 
 **Found by** an independent test of the operator's tools.

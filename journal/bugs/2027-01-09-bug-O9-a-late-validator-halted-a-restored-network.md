@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # O9: one validator that joined a restored network late halted all of it
 
 **Found by** an independent test that followed the guide for backups.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # R1: a subscription to `SELECT *` ended at a new label
 
 **Found by** an independent check of a cluster's record under faults.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # R2: `troth watch` ended if it began during an outage
 
 **Found by** an independent check of a cluster's record under faults.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # R3: an outage passed for a missing table
 
 **Found by** an independent check of a cluster's record under faults. It was known as G55 for the proxy and imports.

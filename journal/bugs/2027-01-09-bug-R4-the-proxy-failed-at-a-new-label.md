@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # R4: the proxy failed at a new label
 
 **Found by** an independent test of twelve validators under faults.

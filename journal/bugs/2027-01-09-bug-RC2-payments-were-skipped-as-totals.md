@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # RC2: Payments were skipped as totals
 
 **Found by** an independent review of the fix for U9. No release had it, except for the payees `Saldo` and `Solde`.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # RC3: Two text keys were taken for one
 
 **Found by** an independent review of the fix for U3. No release had it.

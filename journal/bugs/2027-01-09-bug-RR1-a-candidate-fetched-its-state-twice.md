@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # RR1: a candidate whose `data` had been moved away fetched its state again on admission
 
 **Found by** an independent review that followed the guide for backups.

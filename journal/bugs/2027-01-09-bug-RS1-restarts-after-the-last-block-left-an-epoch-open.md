@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # RS1: restarts after an epoch's last block left the epoch open for good
 
 **Found by** a storm of rollbacks among twelve validators in the simulator (seed 10025).

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TA1: a staff key held up its revocation at a mirror
 
 **Found by** an independent test of the promises.

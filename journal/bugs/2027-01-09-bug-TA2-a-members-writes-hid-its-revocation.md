@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TA2: near a full disk, a member's own writes hid its revocation
 
 **Found by** an independent test of the promises.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TA3: members that were held back took all of a mirror's turns
 
 **Found by** an independent test of the promises.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TA4: near a full disk, a member could revoke or vote only five times
 
 **Found by** an independent test of the promises.

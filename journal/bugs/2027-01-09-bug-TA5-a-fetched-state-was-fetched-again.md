@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # TA5: a fetched state was fetched again if an epoch had ended meanwhile
 
 **Found by** an independent test of the promises.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TB1: a cut `DELETE` ran if the session had a name, or the write followed `\;`
 
 **Found by** an independent test of the proxy.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TB10: after a change of the schema, the app showed a wrong sign, or no statement
 
 **Found by** an independent test of the clients.

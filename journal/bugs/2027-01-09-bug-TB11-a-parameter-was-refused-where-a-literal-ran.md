@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TB11: a parameter was refused where a literal ran
 
 **Found by** an independent test of the proxy.

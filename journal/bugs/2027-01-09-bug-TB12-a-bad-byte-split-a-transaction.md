@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TB12: a byte that was not UTF-8 split a transaction
 
 **Found by** an independent test of the proxy.

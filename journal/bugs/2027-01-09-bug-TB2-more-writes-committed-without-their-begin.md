@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TB2: more writes whose `BEGIN` was lost still committed
 
 **Found by** an independent test of the proxy.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TB3: a cut file stored a cut amount, or committed with the next file
 
 **Found by** an independent test of the proxy.

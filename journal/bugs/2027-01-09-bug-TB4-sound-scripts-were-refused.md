@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TB4: sound scripts of psql were refused as cut off
 
 **Found by** an independent test of the proxy.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # TB5: a `CHECK` is computed in UTC in a session of another zone
 
 **Found by** an independent test of the proxy.

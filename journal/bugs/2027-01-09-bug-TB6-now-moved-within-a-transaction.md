@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TB6: through the proxy, `now()` moved within a transaction
 
 **Found by** an independent test of the proxy.

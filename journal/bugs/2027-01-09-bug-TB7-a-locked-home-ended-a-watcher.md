@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TB7: a locked home ended `troth watch`
 
 **Found by** an independent test of the clients.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TB8: a lone `UPDATE` aborted for its `RETURNING`
 
 **Found by** an independent test of the clients.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TB9: small differences between the proxy and PostgreSQL
 
 **Found by** an independent test of the proxy.

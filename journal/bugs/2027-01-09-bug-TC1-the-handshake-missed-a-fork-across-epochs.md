@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TC1: the handshake missed a fork across epochs
 
 **Found by** an independent test of the operator's tools.

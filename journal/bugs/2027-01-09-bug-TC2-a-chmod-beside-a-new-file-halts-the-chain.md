@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # TC2: a `chmod` beside a new file halts the chain
 
 **Found by** an independent test of the operator's tools.

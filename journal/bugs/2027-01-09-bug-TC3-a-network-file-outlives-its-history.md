@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # TC3: a `network.json` outlives its history
 
 **Found by** an independent test of the operator's tools.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD1: balances with other English labels were stored as gifts
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD10: A row that was corrected in the table and in the sheet was stored again
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD11a: quoted empty references were rejected
 
 **Found by** an independent test of imports.

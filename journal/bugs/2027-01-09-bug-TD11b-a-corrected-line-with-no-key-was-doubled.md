@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TD11b: A corrected line with an empty reference was doubled
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD12: a filter missed numbers that a spreadsheet had respelt
 
 **Found by** an independent test of imports.

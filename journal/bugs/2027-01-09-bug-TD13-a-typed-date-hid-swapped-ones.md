@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD13: one typed date hid a half-converted column
 
 **Found by** an independent test of imports.

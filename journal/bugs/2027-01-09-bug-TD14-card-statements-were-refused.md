@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD14: card statements were refused for a second column of currencies
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD15: subtotals between the lines were stored as gifts
 
 **Found by** an independent test of imports.

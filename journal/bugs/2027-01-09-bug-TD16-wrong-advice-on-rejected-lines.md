@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TD16: The advice on rejected lines could lose one with a made id
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD17: A newly given time zone doubled the overlap
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TD2: A corrected line in a sheet of one day was stored twice
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD3: a column of zones was read only in the first 100 lines
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TD4: An export with reworded descriptions was doubled
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TD5: Interleaved card statements lost an equal line
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD6: joined exports without references doubled their overlap
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD7: a bank's fee was refused or left out as a total
 
 **Found by** an independent test of imports.

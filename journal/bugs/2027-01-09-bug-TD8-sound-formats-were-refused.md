@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TD8: Sound sheets were refused for their number formats
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TD9: A resumed import doubled lines with empty references
 
 **Found by** an independent test of imports.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TE1: a conditional `ROLLBACK` got an unrelated write refused
 
 **Found by** an independent test of the fixes to the proxy.

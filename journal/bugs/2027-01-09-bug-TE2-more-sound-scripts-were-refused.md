@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TE2: a long here-document and a prepared query were refused
 
 **Found by** an independent test of the fixes to the proxy.

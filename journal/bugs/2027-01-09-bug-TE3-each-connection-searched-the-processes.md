@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # TE3: each driver's first query searched all processes
 
 **Found by** an independent test of the fixes to the proxy.

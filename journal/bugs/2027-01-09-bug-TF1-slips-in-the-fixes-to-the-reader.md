@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TF1 to TF5: slips in the fixes to the reader
 
 **Found by** an independent test of the fixes to imports, which compared them with the build before.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TR1: a rebooted candidate said that it was not suspect
 
 **Found by** an independent review of recent changes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TR2: a restart by signatures gave wrong advice beside an intact validator
 
 **Found by** an independent review of recent changes.

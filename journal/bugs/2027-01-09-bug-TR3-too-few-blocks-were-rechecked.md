@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # TR3: a start rechecked too few blocks after a new file had begun
 
 **Found by** an independent review of recent changes.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # TS1: validators of an earlier epoch wait, although a peer offers the newest state
 
 **Found by** the storms of rollbacks, on seeds 20630, 20666 and 20912.

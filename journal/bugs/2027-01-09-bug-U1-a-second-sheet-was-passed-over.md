@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U1: A workbook's second sheet was not imported
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U10: The text of a box was stored as part of an ods cell
 
 **Found by** an independent test that imported files as a treasurer would.

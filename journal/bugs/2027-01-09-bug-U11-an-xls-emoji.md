@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U11: An emoji in an xls file was garbled
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U12: a date without quotes meant 1 January 1970
 
 **Found by** an independent test of a treasurer's work.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # U13: One amount in another currency was stored as pounds
 
 **Found by** an independent test that imported files as a treasurer would.

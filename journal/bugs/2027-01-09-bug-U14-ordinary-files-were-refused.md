@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U14: Two ordinary files were refused
 
 **Found by** an independent test that imported files as a treasurer would.

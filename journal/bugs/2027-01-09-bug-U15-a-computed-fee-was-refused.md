@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U15: A fee that a formula worked out was refused
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U16: The manual's example of an import failed
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U2: `--totals skip` dropped real payments
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # U3: An overlapping export was stored twice once a spreadsheet had saved it
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U4: A reference that was twice in a file stored a gift twice
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U5: Resuming with another key started again
 
 **Found by** an independent test that imported files as a treasurer would.

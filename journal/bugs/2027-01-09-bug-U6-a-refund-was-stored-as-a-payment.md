@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U6: A refund that was marked CR was stored as a payment
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U7: `[except]` let a line through
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # U8: A value in a column with no name was dropped
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # U9: Rows of totals were stored as gifts
 
 **Found by** an independent test that imported files as a treasurer would.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # V1: a month stood for 30 days
 
 **Found by** an independent comparison of answers with PostgreSQL.

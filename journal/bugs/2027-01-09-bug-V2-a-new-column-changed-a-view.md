@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # V2: a new column changed a view
 
 **Found by** an independent test of answers beside PostgreSQL.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # V3: a view, a subquery or WITH hid a second moment
 
 **Found by** an independent comparison of answers with PostgreSQL.

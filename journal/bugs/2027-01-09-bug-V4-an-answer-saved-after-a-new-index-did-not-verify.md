@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # V4: an answer that was saved after a new index did not verify
 
 **Found by** an independent comparison of answers with PostgreSQL.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # V5: `AS OF '...:10.000Z'` meant the end of that second
 
 **Found by** an independent comparison of answers with PostgreSQL.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # V6: a saved answer did not record its budget
 
 **Found by** an independent comparison of answers with PostgreSQL.

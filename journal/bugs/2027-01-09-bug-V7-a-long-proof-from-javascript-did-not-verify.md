@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # V7: a long proof from JavaScript did not verify
 
 **Found by** an independent comparison of answers with PostgreSQL.

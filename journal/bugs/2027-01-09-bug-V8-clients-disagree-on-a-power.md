@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # V8: clients disagree on the last digit of `power`
 
 **Found by** an independent test of answers beside PostgreSQL.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # V9: the calendar's last instant rounded to the wrong day
 
 **Found by** an independent test of answers beside PostgreSQL.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # W1: an upsert by an old schema dropped rows
 
 **Found by** an independent test of transactions.

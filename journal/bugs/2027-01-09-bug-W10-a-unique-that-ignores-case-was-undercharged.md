@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # W10: a UNIQUE that ignores case was undercharged
 
 **How it showed.** An independent test of writes stored 1,000 spellings of one long word in three such columns. An INSERT within the limit on work then took a thread for 1.4 to 1.7 s.

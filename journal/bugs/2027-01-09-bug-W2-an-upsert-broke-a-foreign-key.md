@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # W2: an upsert was cut into statements that broke a foreign key
 
 **Found by** an independent test of writes.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # W3: a revoked key can be granted again
 
 **Found by** an independent test of transactions.

@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # W4: an upsert or a returned id aborted without a conflict
 
 **Found by** an independent test of writes. The second case is W9.

@@ -1,3 +1,7 @@
+---
+state: open
+---
+
 # W5: unique texts that begin alike stop all writes to a table
 
 **Found by** an independent test of transactions.

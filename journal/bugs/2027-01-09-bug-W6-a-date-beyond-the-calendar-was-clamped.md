@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # W6: a date beyond the calendar was clamped and stored
 
 **Found by** an independent test of writes. V9 is the same in a cast.

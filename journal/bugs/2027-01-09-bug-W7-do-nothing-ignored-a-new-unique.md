@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # W7: `DO NOTHING` was rejected by a UNIQUE whose job was pending
 
 **Found by** an independent test of writes.

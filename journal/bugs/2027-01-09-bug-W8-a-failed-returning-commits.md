@@ -1,3 +1,7 @@
+---
+state: partly fixed
+---
+
 # W8: a write commits although its `RETURNING` fails
 
 **Found by** an independent test of transactions.

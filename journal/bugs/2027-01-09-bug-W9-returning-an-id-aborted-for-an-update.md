@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # W9: a transaction that returned an id aborted for an update
 
 **Found by** an independent test of transactions.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # X1: one member had the honest leaders suspended
 
 **How it showed.** In an independent stress test, a member proposed keys as servers, granted them to its staff, wrote with them and revoked them meanwhile. With validators 200 ms apart, each hit suspended an honest leader for minutes, until nobody could write.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # X2: one member's candidates hid the validators' addresses
 
 **Found by** an independent test with hostile input.

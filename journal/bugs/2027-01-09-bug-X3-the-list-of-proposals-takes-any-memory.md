@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # X3: large proposals make `proposal list` take memory without a bound
 
 **Found by** an independent test of hostile members.

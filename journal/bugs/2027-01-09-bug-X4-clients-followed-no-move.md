@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # X4: clients never followed a validator whose old port refused connections
 
 **Found by** an independent test under stress.

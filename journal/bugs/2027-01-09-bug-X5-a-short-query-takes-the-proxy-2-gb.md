@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # X5: a query of 600 bytes takes the proxy 2 GB
 
 **Found by** an independent test of bad input.

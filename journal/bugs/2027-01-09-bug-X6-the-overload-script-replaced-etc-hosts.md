@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # X6: `scripts/overload` replaced the machine's `/etc/hosts` while it ran
 
 **How it showed.** An independent test of overload saw other programs lose their host names.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # X7: one member shuts out another's large writes
 
 **Found by** an independent test of hostile members.

@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # X8: a full table of connections never recovered from a surge
 
 **How it showed.** In an independent stress test, a lone validator with a table of 30 MB carried 1,500 queries and 4,000 writes a second. The writes doubled for 8 s, and 32 to 47 s later it served a ninth of the load, with its cores idle.

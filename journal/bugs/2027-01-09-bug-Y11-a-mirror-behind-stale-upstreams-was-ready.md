@@ -1,3 +1,7 @@
+---
+state: fixed
+---
+
 # Y11: a mirror whose upstreams were all behind said that it was ready
 
 **Found by** a review of [the first fix](2027-01-06-bug-Y11-a-mirror-did-not-know-that-it-was-behind.md), which took this for impossible to notice.
