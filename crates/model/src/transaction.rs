@@ -35,46 +35,48 @@ pub struct Transaction {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Statement {
     /// Each row has a value for every declared column that the signer knew of.
     Insert {
         table: TableId,
         rows: Vec<Vec<Value>>,
-    },
+    } = 0,
     Update {
         table: TableId,
         set: Vec<(ColumnId, Expression)>,
         condition: Condition,
-    },
+    } = 1,
     Delete {
         table: TableId,
         condition: Condition,
-    },
-    Guard(Guard),
+    } = 2,
+    Guard(Guard) = 3,
     /// Lets a key write for the signer's member. `name` says whose it is.
     Authorise {
         key: PublicKey,
         name: String,
         /// From [`SecretKey::prove_possession`], for the signer's member.
         proof: Signature,
-    },
+    } = 4,
     /// From the next transaction on, no block may include one that this key signed.
     Revoke {
         key: PublicKey,
-    },
+    } = 5,
     /// Gives a member a new key of its own, and revokes the old one and all its staff's. Over two thirds of the members
     /// must consent. It must be its transaction's only statement.
     Replace {
         old: PublicKey,
         new: PublicKey,
         consents: Vec<Consent>,
-    },
-    Govern(Governance),
+    } = 6,
+    Govern(Governance) = 7,
     /// Limits a key of the signer's staff, from the next block on.
     SetScope {
         key: PublicKey,
         scope: KeyScope,
-    },
+    } = 8,
 }
 
 /// A transaction with a signature that may not have been checked yet. Cloning one is cheap.

@@ -12,13 +12,15 @@ pub const CLOCK_SKEW_MAX: Duration = Duration::from_millis(500);
 
 /// How a client will judge the age of a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Freshness {
     /// By a reading that it already holds.
-    Known,
+    Known = 0,
     /// By a reading of this nonce, which must come with the reply.
-    Nonce(Nonce),
+    Nonce(Nonce) = 1,
     /// By a strict reading of this nonce, and the header must be dated after [`TimeReading::strict_bound`].
-    Strict(Nonce),
+    Strict(Nonce) = 2,
 }
 
 /// Bytes that nobody could foresee.

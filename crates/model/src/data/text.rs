@@ -5,20 +5,22 @@ use crate::{Cell, ColumnId, Type, Value, regex};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum TextFunction {
-    Length,
-    OctetLength,
-    Lower,
-    Upper,
-    Trim,
-    TrimStart,
-    TrimEnd,
+    Length = 0,
+    OctetLength = 1,
+    Lower = 2,
+    Upper = 3,
+    Trim = 4,
+    TrimStart = 5,
+    TrimEnd = 6,
     /// Pads a CHAR to its length, for the functions that see its padding.
-    Pad(u16),
+    Pad(u16) = 7,
     Matches {
         pattern: String,
         ignores_case: bool,
-    },
+    } = 8,
 }
 
 /// A function's value for each row. A CHECK reads the `n`th of these as the column [`Derived::id`] of `n`.

@@ -5,48 +5,50 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Type {
     /// BIGINT.
-    Integer,
+    Integer = 0,
     /// Held as 0 or 1.
-    Boolean,
+    Boolean = 1,
     /// TIMESTAMPTZ(0), and every TIMESTAMPTZ that was declared under version 1 of the rules. Held as unix seconds.
-    Time,
+    Time = 2,
     /// Held as the label's position, so labels sort as they were declared.
     Enum {
         name: String,
         /// Shared, since every expression of this type holds them.
         labels: Arc<[String]>,
-    },
+    } = 3,
     /// UTF-8 without NUL, sorted by its bytes. PostgreSQL's clients would take a NUL for the end of the text.
     Text {
         chars_max: Option<u32>,
-    },
-    Bytes,
+    } = 4,
+    Bytes = 5,
     /// INTEGER. It is stored as BIGINT is, but its range and its arithmetic are PostgreSQL's for 32 bits.
-    Integer32,
+    Integer32 = 6,
     /// SMALLINT.
-    Integer16,
+    Integer16 = 7,
     /// TIMESTAMP(0). It is stored as TIMESTAMPTZ(0) is, but an offset in its text is ignored.
-    TimeWithoutZone,
+    TimeWithoutZone = 8,
     /// Held as its digits without the point, so they must also fit in 64 bits.
     Numeric {
         precision: u8,
         scale: u8,
-    },
+    } = 9,
     /// Held as the first second of the day, so that it compares with times.
-    Date,
+    Date = 10,
     /// Held as 16 bytes.
-    Uuid,
+    Uuid = 11,
     /// CHAR(n). Held without the spaces that pad it, since comparisons ignore those.
     Char {
         length: u32,
-    },
+    } = 12,
     /// A TIMESTAMPTZ or a TIMESTAMP with 1 to 6 decimal places. Held as the digits of its unix seconds, without the point.
     PreciseTime {
         precision: u8,
         has_zone: bool,
-    },
+    } = 13,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -4,7 +4,7 @@ use crate::{Cell, ColumnId, Expression, Scalar, Value, row, sorting, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{cmp::Ordering, fmt, io};
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {
     /// True if empty.
     And(Vec<Self>),
@@ -185,6 +185,22 @@ fn decided_by(decisive: bool, parts: &[Condition], row: &[Cell]) -> Option<bool>
         }
     }
     truth
+}
+
+/// The tags are written by hand, because explicit discriminants would make every node larger in memory.
+impl BorshSerialize for Condition {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::And(parts) => (0u8, parts).serialize(writer),
+            Self::Or(parts) => (1u8, parts).serialize(writer),
+            Self::Not(inner) => (2u8, inner).serialize(writer),
+            Self::Compare(column, comparison, value) => (3u8, column, comparison, value).serialize(writer),
+            Self::In(column, values) => (4u8, column, values).serialize(writer),
+            Self::IsNull(column) => (5u8, column).serialize(writer),
+            Self::Like(column, pattern) => (6u8, column, pattern).serialize(writer),
+            Self::Formula(left, comparison, right) => (7u8, left, comparison, right).serialize(writer),
+        }
+    }
 }
 
 impl BorshDeserialize for Condition {

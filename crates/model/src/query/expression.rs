@@ -4,7 +4,7 @@ use crate::{Cell, ColumnId, Period, Value, row, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, ops::RangeInclusive};
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Expression {
     Column(ColumnId),
     Value(Value),
@@ -137,6 +137,19 @@ impl Expression {
             ),
             _ => return Err(wire::invalid()),
         })
+    }
+}
+
+/// The tags are written by hand, because explicit discriminants would make every node larger in memory.
+impl BorshSerialize for Expression {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Column(column) => (0u8, column).serialize(writer),
+            Self::Value(value) => (1u8, value).serialize(writer),
+            Self::Arithmetic(operator, left, right) => (2u8, operator, left, right).serialize(writer),
+            Self::StartOf(period, time) => (3u8, period, time).serialize(writer),
+            Self::Bounded(width, operator, left, right) => (4u8, width, operator, left, right).serialize(writer),
+        }
     }
 }
 

@@ -23,42 +23,44 @@ pub struct SchemaChange {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum SchemaEdit {
     /// `id` must be the next free number. Foreign keys name their parents by such numbers.
     CreateTable {
         id: TableId,
         #[borsh(serialize_with = "write_table", deserialize_with = "read_table")]
         table: Table,
-    },
+    } = 0,
     /// The column is NULL in every row that exists, so it may have neither a default nor NOT NULL.
     AddColumn {
         table: TableId,
         column: Column,
-    },
+    } = 1,
     DropIndex {
         table: TableId,
         index: u8,
-    },
+    } = 2,
     /// For a table that existed before the proposal.
     CreateIndex {
         table: TableId,
         #[borsh(serialize_with = "write_index", deserialize_with = "read_index")]
         index: Index,
-    },
+    } = 3,
     /// For a table that existed before the proposal. One constraint may be several rules of the same name.
     AddRule {
         table: TableId,
         rule: Rule,
-    },
+    } = 4,
     DropRules {
         table: TableId,
         name: String,
-    },
+    } = 5,
     /// The label comes last, since rows hold labels by their places. This takes effect before all other edits.
     AddLabel {
         enumeration: String,
         label: String,
-    },
+    } = 6,
 }
 
 /// A table is encoded without the conditions of its indexes, so those follow it.

@@ -81,29 +81,31 @@ pub struct Rule {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum RuleKind {
     /// Only the network itself writes to the table.
-    System,
+    System = 0,
     /// A member may write only rows that hold its number here, both before and after the write.
-    OwnedBy(ColumnId),
+    OwnedBy(ColumnId) = 1,
     /// No row may make this false, or make its arithmetic undefined.
-    Check(Condition),
+    Check(Condition) = 2,
     /// No two rows agree in all these columns, unless one is NULL. An index should start with them.
-    Unique(Vec<ColumnId>),
+    Unique(Vec<ColumnId>) = 3,
     /// Unless one is NULL, some row of `parent` holds the same in `parent_columns`, which should include a key of it.
-    References { columns: Vec<ColumnId>, parent: TableId, parent_columns: Vec<ColumnId> },
+    References { columns: Vec<ColumnId>, parent: TableId, parent_columns: Vec<ColumnId> } = 4,
     /// An index should start with the columns that it groups by, and summarise those that its figures use.
-    Balance(Balance),
+    Balance(Balance) = 5,
     /// A [`Self::Check`] that also reads the values of text functions.
-    TextCheck { derived: Vec<Derived>, condition: Condition },
+    TextCheck { derived: Vec<Derived>, condition: Condition } = 6,
     /// A [`Self::Unique`] that takes a capital letter for a small one in the `folded` columns, which are among the others.
-    UniqueIgnoringCase { columns: Vec<ColumnId>, folded: Vec<ColumnId> },
+    UniqueIgnoringCase { columns: Vec<ColumnId>, folded: Vec<ColumnId> } = 7,
     /// No member may update a row.
-    NoUpdate,
+    NoUpdate = 8,
     /// No member may delete a row.
-    NoDelete,
+    NoDelete = 9,
     /// No UPDATE may set this column, even to the value that it has.
-    NoUpdateOf(ColumnId),
+    NoUpdateOf(ColumnId) = 10,
 }
 
 impl Column {

@@ -19,10 +19,12 @@ pub struct Entry {
 
 /// A further property of an index. An unknown one is refused, because ignoring it might let a server hide rows.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum Attribute {
-    Condition(Condition),
+    Condition(Condition) = 0,
     /// Only a primary index has this, on behalf of its table.
-    UncheckedRules(Vec<Rule>),
+    UncheckedRules(Vec<Rule>) = 1,
 }
 
 pub fn entries(tables: &[Table], creation_order: &[IndexId]) -> Vec<Entry> {

@@ -12,50 +12,56 @@ use std::{fmt, time::Duration};
 
 /// The statements that only rules with [`crate::Rules::has_governance`] allow in a block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Governance {
     /// Stores a proposal, and puts its id into the receipt. It does not approve it.
-    Propose { title: String, changes: Vec<Change> },
+    Propose { title: String, changes: Vec<Change> } = 0,
     /// Stores the `relayed` approvals. If there are none, it stores the approval of the transaction's signer.
-    Approve { proposal: Hash, relayed: Vec<Approval> },
+    Approve { proposal: Hash, relayed: Vec<Approval> } = 1,
     /// Makes all of the proposal's changes, or none.
-    Enact { proposal: Hash },
+    Enact { proposal: Hash } = 2,
     /// Updates the row of the server whose key signs it, and leaves no receipt. `last_at` must be the row's `announced_at`, so
     /// it cannot be replayed.
-    Announce { announcement: Announcement, last_at: Option<i64> },
+    Announce { announcement: Announcement, last_at: Option<i64> } = 3,
     /// Takes the oldest pending [`crate::Job`] one step further, if there is one.
-    AdvanceJob,
+    AdvanceJob = 4,
     /// Takes back a vote of the transaction's signer, even one that has only been signed so far.
-    RevokeVote(Vote),
+    RevokeVote(Vote) = 5,
 }
 
 /// What a member can agree to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Vote {
-    Approval { proposal: Hash },
-    Consent { old: PublicKey, new: PublicKey },
+    Approval { proposal: Hash } = 0,
+    Consent { old: PublicKey, new: PublicKey } = 1,
 }
 
-/// A variant's position is its tag, so new kinds of change are appended.
+/// One of the things that a proposal does.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Change {
     /// The number must never have been used. `key` becomes the member's own key.
     AddMember {
         member: u16,
         key: PublicKey,
         quota: Quota,
-    },
+    } = 0,
     /// Revokes the member's own key and those of its staff. The rows that it wrote stay.
     DropMember {
         member: u16,
-    },
+    } = 1,
     SetQuota {
         member: u16,
         quota: Quota,
-    },
+    } = 2,
     /// It takes effect at the end of its block.
-    Schema(SchemaChange),
+    Schema(SchemaChange) = 3,
     /// It makes its block the last of the epoch.
-    Epoch(EpochChange),
+    Epoch(EpochChange) = 4,
 }
 
 /// What the members approve, as the network stores it.

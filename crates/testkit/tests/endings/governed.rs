@@ -152,7 +152,7 @@ impl History {
         self.sql("server_not_ready", &format!("ENACT '{unready}'"));
         let unknown_rules = self.approved(change(&[], &[], Some(u16::MAX)));
         self.sql("too_few_servers_ready", &format!("ENACT '{unknown_rules}'"));
-        let same = self.approved(change(&[], &[], Some(3)));
+        let same = self.approved(change(&[], &[], Some(Rules::NEWEST.version)));
         self.sql("committed", &format!("ENACT '{same}'"));
         self.sql("epoch_has_ended", &format!("ENACT '{unready}'"));
     }

@@ -18,8 +18,8 @@ fn the_root_of_a_history_with_every_ending_is_as_pinned() {
     let History { test_chain, mut receipts } = History::new();
     receipts.extend(History::governed().receipts);
     let seen: BTreeSet<_> = receipts.iter().filter_map(|receipt| receipt.ending.reason()).map(Reason::code).collect();
-    let missing: Vec<_> = given_codes().filter(|(_, code)| !seen.contains(code)).collect();
-    assert_eq!(missing, [], "add a transaction that ends for each of these reasons to the history");
+    let missing: Vec<_> = given_codes().filter(|code| !seen.contains(code)).collect();
+    assert_eq!(missing, [""; 0], "add a transaction that ends for each of these reasons to the history");
     assert!(receipts.iter().any(|receipt| receipt.ending == Ending::Committed));
     assert_eq!(test_chain.state().root().to_string(), ROOT);
 }
@@ -27,7 +27,9 @@ fn the_root_of_a_history_with_every_ending_is_as_pinned() {
 #[test]
 fn every_code_is_in_the_protocol() {
     let protocol = include_str!("../../../../docs/protocol.md");
-    for (tag, code) in given_codes() {
+    let receipts = [History::new().receipts, History::governed().receipts].concat();
+    for reason in receipts.iter().filter_map(|receipt| receipt.ending.reason()) {
+        let (tag, code) = (wire::encode(reason)[0], reason.code());
         assert!(protocol.contains(&format!("| {tag} | `{code}` |")), "docs/protocol.md lacks reason {tag}, {code}");
     }
 }
@@ -83,7 +85,7 @@ fn a_client_still_learns_the_ending_if_the_reason_is_newer_than_it() {
     assert_eq!(Receipt::from_row(test_chain.network.id, &row).as_ref(), Some(&newer));
 }
 
-/// The tags and codes that a validator can give, which are all but that of `Reason::Unrecognized`.
-fn given_codes() -> impl Iterator<Item = (usize, &'static str)> {
-    Reason::CODES.iter().copied().enumerate().skip(1)
+/// The codes that a validator can give, which are all but that of `Reason::Unrecognized`.
+fn given_codes() -> impl Iterator<Item = &'static str> {
+    Reason::CODES.iter().copied().skip(1)
 }
