@@ -90,3 +90,22 @@ SELECT sum(CASE kind WHEN 'donation' THEN amount ELSE -amount END) FROM entries 
 SELECT fund, sum(amount * 3), sum(abs(amount)), min(-amount), max(date_trunc('month', at)) FROM entries GROUP BY fund
 SELECT id FROM entries WHERE fund = 1 AND amount / 100.0 > 300 ORDER BY amount / 100.0 DESC LIMIT 3
 SELECT max(round(amount)), min(made_at::date) FROM gifts WHERE charity = 1
+SELECT id FROM places WHERE name ILIKE 'колод%'
+SELECT id FROM places WHERE name NOT ILIKE '%ZOË%' AND name ~* '^[éк]'
+SELECT id FROM places WHERE lower(name) = 'колодцы' OR upper(name) = 'ÉTÉ'
+SELECT id FROM places WHERE lower(name) > 'é' ORDER BY lower(name) LIMIT 3
+SELECT lower(name), upper(name), name ILIKE 'ÉT_', name ~* 'É', name ~ '^\w+$' FROM places ORDER BY id
+SELECT lower(name), count(*) FROM places GROUP BY 1
+SELECT count(*) FILTER (WHERE name ILIKE 'К%'), count(DISTINCT upper(name)), max(lower(name)) FROM places
+SELECT a.id, b.id FROM places a JOIN places b ON lower(a.name) = lower(b.name) ORDER BY 1, 2
+SELECT lower('ÉİΣ'), upper('éßǆ'), 'É' ILIKE 'é', 'É' ~* 'é' FROM funds WHERE id = 1
+SELECT visits FROM places WHERE name ILIKE 'колод%' AND visits >= 0
+SELECT * FROM all_places
+SELECT * FROM well_places
+SELECT * FROM all_funds WHERE id < 3
+SELECT * FROM fund_totals WHERE id = 1
+SELECT * FROM all_funds FOR SYSTEM_TIME AS OF HEIGHT 1
+SELECT * FROM troth_receipts WHERE reason IS NOT NULL
+SELECT member, proposal, _until FROM troth_approvals FOR SYSTEM_TIME ALL WHERE member = 1
+SELECT * FROM troth_key_scopes
+SELECT id FROM entries WHERE id < 30 AND date_trunc('year', at) < '9000-12-31'

@@ -28,11 +28,11 @@ EVERYONE = range(5)
 NETWORK = ("--network", "net/network.json")
 KEY = "net/keys/charity-1.key"
 TABLES = ["funds", "entries", "people", "shares", "documents", "comments", "paths", "numbers"]
-TABLES += ["gifts", "donors", "books", "grants"]
+TABLES += ["gifts", "donors", "books", "grants", "places"]
+VIEWS = ["totals", "all_places", "all_funds", "fund_totals"]
 SYSTEM_TABLES = ["troth_receipts", "troth_keys", "troth_quotas", "troth_key_scopes", "troth_members"]
 SYSTEM_TABLES += ["troth_proposals", "troth_approvals", "troth_epochs", "troth_jobs"]
 APPROVERS = range(27)
-WATCHED = "SELECT id, budget FROM funds WHERE id = 1"
 MAPPING = """dates = "dmy"
 
 [columns]
@@ -210,8 +210,29 @@ def write_history(cluster: Cluster) -> None:
     cluster.import_file("shares")
 
 
+def write_text(cluster: Cluster) -> None:
+    """Stores rows that keep their constraints only while letters outside ASCII have no case, and text in receipts."""
+    for status, sql in [
+        ("committed", "INSERT INTO places (name) VALUES ('Колодцы'), ('колодцы'), ('Zoë'), ('ZOË'), ('ÉCOLE')"),
+        ("committed", "INSERT INTO places (name, memo) VALUES ('Été', 'é'), ('éTé', 'É'), ('ÉTÉ', 'Ж')"),
+        ("committed", "INSERT INTO places (code, mail, founded) VALUES ('éTé', 'Été@a.example', current_date)"),
+        ("rejected", "INSERT INTO places (name) VALUES ('zOë')"),
+        ("rejected", "UPDATE places SET founded = current_date + 2"),
+        ("rejected", "ASSERT (SELECT max(name) FROM places) = 'Cy'"),
+    ]:
+        cluster.write(status, sql)
+
+
+def revoke_votes(cluster: Cluster) -> None:
+    """Leaves an open proposal whose approval was taken back, and a consent that was."""
+    proposal = cluster.write("committed", "PROPOSE 'Open' AS $$ DROP MEMBER 38 $$")["proposal"]
+    old, new = (cluster.run("key", "show", key).strip() for key in ["net/keys/charity-2.key", "revoked.key"])
+    for sql in [f"APPROVE '{proposal}'", f"REVOKE APPROVAL '{proposal}'", f"REVOKE CONSENT TO REPLACE KEY '{old}' WITH '{new}'"]:
+        cluster.write("committed", sql)
+
+
 def change_network(cluster: Cluster) -> None:
-    """Uses what version 2 of the rules added, and leaves the network in epoch 1 with a pending job."""
+    """Uses what versions 2 and 3 of the rules added, and leaves the network in epoch 1 with a pending job."""
     staff = cluster.sql("verified", "SELECT key FROM troth_keys WHERE staff = 'staff'")["rows"][0][0].removeprefix("\\x")
     for sql in [
         f"ALTER KEY '{staff}' FOR ALL ON paths, numbers VALID UNTIL '9000-01-01' QUOTA 50 PERCENT",
@@ -220,14 +241,16 @@ def change_network(cluster: Cluster) -> None:
         "INSERT INTO books (id, memo) VALUES (1, 'Opened')",
     ]:
         cluster.write("committed", sql)
+    write_text(cluster)
     cluster.enact(
         """CREATE TABLE grants (id SERIAL PRIMARY KEY, fund BIGINT REFERENCES funds); DROP INDEX people_by_hour;
         ALTER TABLE funds ADD goal NUMERIC(9, 2) CHECK (goal > 0); ALTER TYPE entry_kind ADD VALUE 'fee';
-        DROP MEMBER 39"""
+        ALTER TABLE places ADD region TEXT; DROP MEMBER 39"""
     )
     cluster.run("job", "run", *NETWORK, "--home=home", "--key", KEY)
     cluster.write("committed", "UPDATE entries SET kind = 'fee' WHERE id = 11")
     cluster.write("committed", "INSERT INTO grants (fund) VALUES (1)")
+    revoke_votes(cluster)
     cluster.enact("SET RULES 3; CREATE INDEX entries_by_memo ON entries (memo) WHERE kind = 'fee'")
 
     Path("bank.toml").write_text(MAPPING)
@@ -235,17 +258,18 @@ def change_network(cluster: Cluster) -> None:
     cluster.run("import", "entries", "bank.csv", "--mapping=bank.toml", *NETWORK, "--key", KEY, "--home=importer")
 
 
-def leave_subscriber(cluster: Cluster) -> Json:
+def leave_subscriber(cluster: Cluster, cursor: str, table: str, column: str, source: str, row: int = 1) -> Json:
     """Leaves a cursor after one change and before another, and returns the other."""
-    watch = ["watch", *NETWORK, "--home=subscriber", "--cursor=cursor", "--format=json", "-c", WATCHED]
+    query = f"SELECT id, {column} FROM {source}"
+    watch = ["watch", *NETWORK, "--home=subscriber", f"--cursor={cursor}", "--format=json", "-c", query]
     with subprocess.Popen([cluster.binary, *watch], stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watcher:
         assert watcher.stdout and watcher.stderr and b"Watching" in watcher.stderr.readline()
-        height = cluster.write("committed", "UPDATE funds SET budget = 7 WHERE id = 1")["height"]
+        height = cluster.write("committed", f"UPDATE {table} SET {column} = 7 WHERE id = {row}")["height"]
         assert json.loads(watcher.stdout.readline())["height"] == height
         time.sleep(1)
         watcher.terminate()
-    height = cluster.write("committed", "UPDATE funds SET budget = 8 WHERE id = 1")["height"]
-    return {"query": WATCHED, "change": {"height": height, "added": [[1, 8]], "removed": [[1, 7]]}}
+    height = cluster.write("committed", f"UPDATE {table} SET {column} = 8 WHERE id = {row}")["height"]
+    return {"query": query, "change": {"height": height, "added": [[row, 8]], "removed": [[row, 7]]}}
 
 
 def leave_writes_unsettled(cluster: Cluster) -> Json:
@@ -268,6 +292,7 @@ def leave_writes_unsettled(cluster: Cluster) -> Json:
 def contents(cluster: Cluster) -> Json:
     """Every version of every row, and the outcome of every write so far."""
     queries = [f"SELECT *, _since, _until FROM {table} FOR SYSTEM_TIME ALL" for table in TABLES + SYSTEM_TABLES]
+    queries += [f"SELECT * FROM {view}" for view in VIEWS]
     queries.append(f"SELECT * FROM troth_headers WHERE height <= {cluster.outcomes[-1]['height']}")
     rows = {sql: cluster.sql("verified", sql, home="observer")["rows"] for sql in queries}
     return {"port": cluster.port, "rows": rows, "outcomes": cluster.outcomes}
@@ -281,11 +306,13 @@ def stop_with_blocks_to_replay(cluster: Cluster, how: signal.Signals, name: str)
         rejected = cluster.write("rejected", too_much_work)
         assert rejected["code"] == "too_much_work"
         upsert = "INSERT INTO funds VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET budget = funds.budget + 1, goal = 1.5"
+        cluster.write("committed", "UPDATE places SET name = name, memo = memo, code = code, region = 'north'")
+        cluster.write("rejected", "ASSERT (SELECT min(name) FROM places) = 'Cy'")
         last = cluster.write("committed", upsert)
         cluster.wait_for_height(last["height"], EVERYONE)
         cluster.stop(how, EVERYONE)
         clients = ["home", "unsettled", "importer", "staff.key", "shares.csv", "comments.csv"]
-        clients += ["bank.csv", "bank.toml", "subscriber", "cursor"]
+        clients += ["bank.csv", "bank.toml", "subscriber", "cursor", "view-cursor", "text-cursor"]
         folder = set_aside(name, "net", *clients)
         cluster.start(EVERYONE)
         saved = [logged_height(number, "started") for number in EVERYONE]
@@ -358,9 +385,11 @@ def retire_a_validator(cluster: Cluster) -> Json:
 def save_answers(cluster: Cluster) -> Json:
     """Returns what `troth verify` says about each file."""
     recently = cluster.sql("verified", "SELECT max(at) FROM troth_receipts")["rows"][0][0]
+    moment = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(recently))
     queries = [[sql] for sql in (HERE / "queries.sql").read_text(encoding="utf-8").splitlines()]
     queries.append([f"SELECT * FROM funds FOR SYSTEM_TIME AS OF {recently}"])
     queries.append(["SELECT id FROM people WHERE name = $1 AND seen > $2", "--param=Zoë", "--param=2026-01-01"])
+    queries.append(["SELECT count(*) FROM troth_receipts FOR SYSTEM_TIME AS OF $1", f"--param={moment}.000"])
     Path("answers").mkdir()
     verdicts = {}
     for number, (sql, *options) in enumerate(queries, 1):
@@ -401,13 +430,17 @@ def record(cluster: Cluster, output: Path) -> None:
     found(cluster)
     write_history(cluster)
     change_network(cluster)
-    watched = leave_subscriber(cluster)
+    watched = leave_subscriber(cluster, "cursor", "funds", "budget", "funds WHERE id = 1")
+    cursors = {
+        "view-cursor": leave_subscriber(cluster, "view-cursor", "funds", "budget", "all_funds WHERE id = 5", 5),
+        "text-cursor": leave_subscriber(cluster, "text-cursor", "places", "visits", "places WHERE name ILIKE 'К%'"),
+    }
     unsettled = leave_writes_unsettled(cluster)
     # A server saves at least every 32 blocks, so the writes above are then in the saved states.
     cluster.wait_for_height(cluster.status(0)["height"] + 40, EVERYONE)
     for how, name in [(signal.SIGTERM, "stopped"), (signal.SIGKILL, "killed")]:
         folder = stop_with_blocks_to_replay(cluster, how, name)
-        archive(folder, contents(cluster) | {"unsettled": unsettled, "watched": watched}, output)
+        archive(folder, contents(cluster) | {"unsettled": unsettled, "watched": watched, "cursors": cursors}, output)
 
     expected = contents(cluster)
     expected["snapshot_height"] = kill_during_state_sync(cluster)
@@ -434,7 +467,7 @@ def set_back_clocks() -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the released troth")
-    parser.add_argument("output", type=Path, help="a new folder, such as golden/v3/folders")
+    parser.add_argument("output", type=Path, help="a new folder, such as golden/v4/folders")
     parser.add_argument("--port", type=int, default=7700, help="the first of 100 free ports")
     args = parser.parse_args()
     cluster = Cluster(args.binary.resolve(), args.port)

@@ -100,3 +100,26 @@ REVOKE UPDATE, DELETE ON books FROM PUBLIC;
 
 CREATE VIEW totals AS SELECT fund, sum(amount) AS total FROM entries GROUP BY fund;
 COMMENT ON COLUMN entries.amount IS 'In pence';
+
+-- Up to version 3 of the rules, only ASCII letters have a case in these constraints and indexes.
+
+CREATE TABLE places (
+    id     BIGSERIAL PRIMARY KEY,
+    name   TEXT CHECK (name NOT ILIKE '%école%'),
+    code   TEXT CHECK (upper(code) = code),
+    mail   TEXT CHECK (lower(mail) = mail),
+    memo   TEXT CHECK (memo !~* 'straße|^ж'),
+    visits BIGINT NOT NULL DEFAULT 0
+);
+CREATE UNIQUE INDEX places_by_name ON places (lower(name));
+CREATE UNIQUE INDEX places_by_memo ON places (upper(memo));
+
+-- A view does not see a column that is added after it, whether by this file or by a proposal.
+
+CREATE VIEW all_places AS SELECT * FROM places;
+ALTER TABLE places ADD COLUMN founded DATE CHECK (founded <= current_date);
+CREATE VIEW well_places AS SELECT * FROM all_places WHERE name ILIKE 'колод%';
+CREATE VIEW all_funds AS SELECT * FROM funds;
+CREATE VIEW fund_totals AS SELECT * FROM funds JOIN (SELECT fund AS id, total FROM totals) t USING (id);
+COMMENT ON TABLE places IS 'Où nous travaillons';
+COMMENT ON VIEW all_places IS 'As they were first declared';

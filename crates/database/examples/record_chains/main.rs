@@ -1,7 +1,7 @@
 //! Records the chains that `tests/golden_chains` replays. Run it once for each release, as `golden/README.md` says.
 //!
 //! ```sh
-//! cargo run --release -p troth-database --example record_chains golden/v3
+//! cargo run --release -p troth-database --example record_chains golden/v4
 //! ```
 
 mod epochs;
@@ -18,9 +18,11 @@ mod recorder;
 mod recording;
 #[path = "../../tests/golden_chains/replica.rs"]
 mod replica;
+mod roles;
 mod scans;
 mod schema_changes;
 mod stores;
+mod text;
 mod upgrade;
 mod values;
 
@@ -35,7 +37,7 @@ use troth_model::Reason;
 
 type Scenario = fn() -> Recorder;
 
-const SCENARIOS: [(&str, Scenario); 12] = [
+const SCENARIOS: [(&str, Scenario); 14] = [
     ("ledger", ledger::record),
     ("scans", scans::record),
     ("limits", limits::record),
@@ -48,6 +50,8 @@ const SCENARIOS: [(&str, Scenario); 12] = [
     ("schema-changes", schema_changes::record),
     ("jobs", jobs::record),
     ("upgrade", upgrade::record),
+    ("roles", roles::record),
+    ("text", text::record),
 ];
 
 fn main() {

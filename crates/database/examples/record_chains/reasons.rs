@@ -188,12 +188,13 @@ fn replaced_keys(chain: &mut Recorder) {
 fn quota(chain: &mut Recorder) {
     let grants = (30..34).map(|staff| grant(chain, POOR_MEMBER, staff, "Cy")).collect();
     chain.expect("committed", chain.transaction(POOR_MEMBER, grants));
+    chain.expect("committed", chain.sql(POOR_MEMBER, &format!("ALTER KEY '{}' QUOTA 100 PERCENT", key(30).public())));
     let write = |chain: &Recorder| chain.sql(30, &format!("UPDATE funds SET budget = 7 WHERE id = {POOR_MEMBER}"));
     for _ in 0..4 {
         chain.commit([write(chain), write(chain)]);
     }
     // An account that has any room pays for a whole transaction, and goes into debt.
-    chain.commit([chain.ballast(30, 100_000), write(chain)]);
+    chain.commit([chain.ballast(POOR_MEMBER, 100_000), write(chain)]);
     chain.expect("over_quota", write(chain));
 
     // A short revocation by the member's own key has an account of its own.
@@ -223,6 +224,6 @@ fn quota(chain: &mut Recorder) {
     let last_moment = last_where(chain.time.int()..month_later, is_shut_out);
     for (ending, time) in [("no receipt", last_moment), ("over_quota", last_moment + 1), ("committed", month_later)] {
         chain.time = Timestamp(time as u64);
-        chain.expect(ending, write(chain));
+        chain.expect(ending, chain.transaction(POOR_MEMBER, write(chain).statements));
     }
 }

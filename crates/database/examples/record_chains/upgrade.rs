@@ -1,8 +1,9 @@
-//! A network of rules 1 comes to rules 2, stands idle, and at last ends an epoch for rules that this release lacks.
+//! A network of rules 1 comes to rules 2, stands idle, comes to rules 3, and at last ends an epoch for rules that this release lacks.
 
 use crate::{
     epochs,
     recorder::{FOUNDERS, Recorder, key},
+    roles,
 };
 use troth_model::{Rules, Statement};
 
@@ -30,13 +31,26 @@ pub fn record() -> Recorder {
     chain.keep_store();
     chain.pass("SET RULES 2");
     chain.commit([]);
-    let rules = Rules::NEWEST.version + 1;
+
+    // What rules 2 have allowed stays as it is under rules 3.
+    let granted_and_revoked = format!("{}; REVOKE KEY '{}'", roles::grant(&chain, 1, 11), key(11).public());
+    chain.expect("committed", chain.sql(1, &granted_and_revoked));
+    chain.expect("committed", chain.sql(1, &roles::grant(&chain, 1, FOUNDERS.end - 1)));
+    set_rules(&mut chain, 3);
+    chain.commit([]);
+    chain.expect("committed", chain.sql(FOUNDERS.end - 1, "DELETE FROM entries WHERE id = 3"));
+    chain.expect("committed", chain.sql(1, &roles::grant(&chain, 1, 11)));
+    writes(&mut chain, 4, "committed");
+    set_rules(&mut chain, Rules::NEWEST.version + 1);
+    chain
+}
+
+fn set_rules(chain: &mut Recorder, rules: u16) {
     let id = chain.approved(&format!("SET RULES {rules}"));
     for (ending, ready) in [("too_few_servers_ready", 2), ("committed", 3)] {
-        epochs::announce(&mut chain, FOUNDERS.start..FOUNDERS.start + ready, rules);
+        epochs::announce(chain, FOUNDERS.start..FOUNDERS.start + ready, rules);
         chain.expect(ending, chain.enactment(id));
     }
-    chain
 }
 
 /// The two versions differ in the price of the first, and in the ending of the second.

@@ -53,16 +53,39 @@ replay_tests! {
     v2_schema_changes: "v2/chains/schema-changes.zst",
     v2_jobs: "v2/chains/jobs.zst",
     v2_upgrade: "v2/chains/upgrade.zst",
+    v3_ledger: "v3/chains/ledger.zst",
+    v3_scans: "v3/chains/scans.zst",
+    v3_limits: "v3/chains/limits.zst",
+    v3_reasons: "v3/chains/reasons.zst",
+    v3_large_rows: "v3/chains/large-rows.zst",
+    v3_hostile_keys: "v3/chains/hostile-keys.zst",
+    v3_values: "v3/chains/values.zst",
+    v3_members: "v3/chains/members.zst",
+    v3_epochs: "v3/chains/epochs.zst",
+    v3_schema_changes: "v3/chains/schema-changes.zst",
+    v3_jobs: "v3/chains/jobs.zst",
+    v3_upgrade: "v3/chains/upgrade.zst",
+    v3_roles: "v3/chains/roles.zst",
+    v3_text: "v3/chains/text.zst",
 }
 
 #[test]
 fn v2_stores_open_whole_and_their_chains_go_on() {
+    assert_stores_open_whole("v2");
+}
+
+#[test]
+fn v3_stores_open_whole_and_their_chains_go_on() {
+    assert_stores_open_whole("v3");
+}
+
+fn assert_stores_open_whole(release: &str) {
     for name in ["jobs", "upgrade"] {
         let store = Arc::new(MemoryStore::default());
-        store.write(0, &read(&format!("v2/stores/{name}.zst"))).unwrap();
+        store.write(0, &read(&format!("{release}/stores/{name}.zst"))).unwrap();
         store.sync().unwrap();
         assert!(Repair::open(store.clone(), LARGE_SERVER.budget()).unwrap().scrub().unwrap().is_empty(), "{name}");
-        let file = format!("v2/chains/{name}.zst");
+        let file = format!("{release}/chains/{name}.zst");
         let recording = borsh::from_slice(&read(&file)).unwrap();
         replay_rest(&file, &recording, &LARGE_SERVER, reopen(&recording, &store, &LARGE_SERVER), &store);
     }

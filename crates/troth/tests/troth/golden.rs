@@ -1,6 +1,8 @@
 //! Today's binary opens the folders and files that a released binary wrote. `golden/README.md` says what they hold.
 
+mod since_v2;
 mod v2;
+mod v3;
 
 use crate::{
     governance::{pass, relay, rows_from},
@@ -341,6 +343,12 @@ fn assert_chain_goes_on(site: &Site) {
         let found = site.sql_with(&["--server", &url(site, server)], "SELECT count(*) FROM paths WHERE body = 'new'");
         assert_eq!(found.expect("verified")["rows"], json!([[16]]));
     }
+}
+
+pub fn until_all_know_the_newest_rules(site: &Site) {
+    let sql =
+        format!("SELECT min(rules) >= {} FROM troth_servers WHERE is_validator", troth_model::Rules::NEWEST.version);
+    until("all know the rules", || rows_from(site, 0, &sql) == json!([[true]]));
 }
 
 #[track_caller]
