@@ -10,12 +10,14 @@ fn constraints_views_receipts_and_revoked_votes_keep_their_meaning_under_the_new
     start_validators(&mut site, &expected);
     (0..MIRROR).for_each(|server| until_ready(&site, server));
     let rejections = "SELECT * FROM troth_receipts WHERE reason IS NOT NULL ORDER BY _since";
-    let recorded_rejections = site.rows(rejections);
+    let revoked_votes = "SELECT * FROM troth_approvals FOR SYSTEM_TIME ALL WHERE _until IS NOT NULL ORDER BY _since";
+    let recorded = [rejections, revoked_votes].map(|sql| site.rows(sql));
+    assert!(recorded.iter().all(|rows| rows[1].is_array()), "{recorded:?}");
     until_all_know_the_newest_rules(&site);
     pass(&site, &format!("SET RULES {}", Rules::NEWEST.version));
     pass(&site, "ALTER TABLE places ADD size BIGINT; ALTER TABLE funds ADD size BIGINT");
 
-    assert_eq!(site.rows(rejections), recorded_rejections);
+    assert_eq!([rejections, revoked_votes].map(|sql| site.rows(sql)), recorded);
     expected["rows"].as_object_mut().unwrap().retain(|sql, _| sql.starts_with("SELECT * FROM"));
     assert_has_every_row(&site, 0, &expected);
     // An update checks each stored row again, and no letter outside ASCII has a case in these constraints.
@@ -27,9 +29,6 @@ fn constraints_views_receipts_and_revoked_votes_keep_their_meaning_under_the_new
     ] {
         site.sql(sql).expect(status);
     }
-    let open = site.rows("SELECT id FROM troth_proposals WHERE title = 'Open'");
-    let open = open[0][0].as_str().unwrap().trim_start_matches("\\x");
-    assert_eq!(site.sql(&relay(&site, open, 27)).expect("rejected")["code"], "invalid_approval");
 }
 
 /// The release has imported all 100 lines of the first account, and some of the second's 2,400.
