@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # DF2: writes by `\gset` and `\gexec` were refused
@@ -19,3 +19,7 @@ state: partly fixed
 **The second fix.** The proxy now [reads psql's file](2027-01-09-bug-G10-a-cut-first-statement-of-psql.md). If that has such a command and is not cut off, a write without `;` runs. That mends G10 too. The test is `a_write_by_gset_runs_after_another_statement`, which was the expected failure.
 
 **What is left.** In a pipe the older refusal stays, because without it any cut `WHERE` would run. `a_write_by_gset_runs_in_a_pipe_after_another_statement` is expected to fail.
+
+## The guard is gone
+
+The proxy now [runs a script as PostgreSQL does](../2027-01-10-the-proxy-runs-scripts-as-postgresql-does.md). So it refuses no sound script, and `proxy::scripts` compares the two on these scripts.

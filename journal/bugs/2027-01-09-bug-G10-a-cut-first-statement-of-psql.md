@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: limit
 ---
 
 # G10: a first statement that was cut off ran through psql
@@ -24,3 +24,7 @@ A write without `;` is refused if such a file ends in one, unless it is among ps
 **Cost.** A file whose only statement is a write now needs its `;`. A script with writes is parsed once more, and each lone write lists psql's open files.
 
 **What is left.** A pipe cannot be read twice, other systems have no `/proc`, and files of over 32 MiB are not read. `echo ... | psql` without a `;` is too common to refuse. `a_cut_off_first_write_in_a_pipe_changes_no_row` is expected to fail.
+
+## The guard is gone
+
+The proxy now [runs a script as PostgreSQL does](../2027-01-10-the-proxy-runs-scripts-as-postgresql-does.md). So this is a limit of both, and `proxy::scripts` compares the two on these scripts.

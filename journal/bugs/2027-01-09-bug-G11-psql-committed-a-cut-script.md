@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: limit
 ---
 
 # G11: `psql -1` and `COPY` stored the first part of a cut script
@@ -21,3 +21,7 @@ state: partly fixed
 **What is left.** A script without `BEGIN` that is cut between statements is a sound, shorter script, byte for byte. `a_file_without_begin_that_is_cut_off_between_statements_commits_nothing` is expected to fail.
 
 As far as we know, psql 18 no longer passes the marker on, so there a whole dump and a cut one look alike. Only psql 15 was run. The protocol does not give psql's version, so the marker is demanded only if the folder of the running program names one up to 17.
+
+## The guard is gone
+
+The proxy now [runs a script as PostgreSQL does](../2027-01-10-the-proxy-runs-scripts-as-postgresql-does.md). So this is a limit of both, and `proxy::scripts` compares the two on these scripts.

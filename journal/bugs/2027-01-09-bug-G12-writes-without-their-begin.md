@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: limit
 ---
 
 # G12: writes whose `BEGIN` was lost committed one by one
@@ -21,3 +21,7 @@ state: partly fixed
 **The second fix.** The proxy now [reads psql's file](2027-01-09-bug-G10-a-cut-first-statement-of-psql.md), and outside a transaction refuses the writes before a `ROLLBACK` that has no `BEGIN`. A needless `ROLLBACK` after a write therefore fails that write. The test is `a_begin_that_has_fallen_into_a_comment_lets_nothing_commit`, which was the expected failure.
 
 **A wrong guess.** We thought that the proxy would have to follow psql's variables, conditions and included files. It is enough to look only at runs of statements that have none of those between them.
+
+## The guard is gone
+
+The proxy now [runs a script as PostgreSQL does](../2027-01-10-the-proxy-runs-scripts-as-postgresql-does.md). So this is a limit of both, and `proxy::scripts` compares the two on these scripts.

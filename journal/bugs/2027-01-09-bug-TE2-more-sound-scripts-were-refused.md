@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # TE2: a long here-document and a prepared query were refused
@@ -17,3 +17,7 @@ state: partly fixed
 **Cost.** As in a pipe, a cut between such rows is missed, which is part of G11.
 
 **What is left.** In a pipe, a text of two statements from `\gexec` is refused if its last write has neither `WHERE` nor `;`. That is part of DF2. The proxy gets the same bytes from a cut script, so undoing it would let that empty a table again.
+
+## The guard is gone
+
+The proxy now [runs a script as PostgreSQL does](../2027-01-10-the-proxy-runs-scripts-as-postgresql-does.md). So it refuses no sound script, and `proxy::scripts` compares the two on these scripts.

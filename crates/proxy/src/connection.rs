@@ -3,7 +3,7 @@
 mod copying;
 
 use super::{
-    Proxy,
+    Proxy, control,
     ledger::Ledger,
     memory::{Kept, Turn},
     opening,
@@ -42,14 +42,13 @@ pub fn serve(socket: TcpStream, proxy: &Proxy) {
 fn converse(wire: &mut Wire, proxy: &Proxy) -> Checked<()> {
     let Some(parameters) = opening::open(wire, &proxy.clients)? else { return Ok(()) };
     let (seat, settings) = (proxy.clients.admit()?, Settings::new(&parameters)?);
-    let peer = Peer::of(wire.socket())?;
-    let may_sign = proxy.key.is_some() && peer.is_own_user();
+    let may_sign = proxy.key.is_some() && Peer::of(wire.socket())?.is_own_user();
 
     wire.send(Authentication::Ok);
     settings.reported().for_each(|(name, value)| wire.send(ParameterStatus::new(name.into(), value)));
     wire.send(BackendKeyData::new(seat.key.0, SecretKey::I32(seat.key.1)));
     let ledger = Ledger::new(proxy, may_sign, seat.is_cancelled.clone());
-    Connection { wire, session: Session::new(ledger, settings, peer) }.listen()
+    Connection { wire, session: Session::new(ledger, settings) }.listen()
 }
 
 impl Connection<'_> {
@@ -98,7 +97,9 @@ impl Connection<'_> {
 
     fn refuse(&mut self, Unreadable { is_simple_query, text, problem }: Unreadable) -> Checked<()> {
         let _ = (self.session.statements.remove(""), self.session.take_portal(""));
-        self.session.abandon(statements(&text).map(|(_, sql)| sql));
+        if is_simple_query {
+            self.note_refusal(&text, &problem);
+        }
         self.report(Err(problem));
         if is_simple_query { self.ready() } else { Ok(()) }
     }
@@ -130,25 +131,9 @@ impl Connection<'_> {
     fn simple(&mut self, text: &str) -> Checked<()> {
         // In PostgreSQL a simple query takes the place of the unnamed statement and portal.
         let _ = (self.session.statements.remove(""), self.session.take_portal(""));
-        let turn = self.turn_to_split(text)?;
-        let statements = Vec::from_iter(statements(text));
-        // The text is bounded by the length of a message, but a statement of two bytes takes far more than those.
-        let _kept = Kept::new(128 * statements.len().saturating_sub(1))
-            .inspect_err(|_| self.session.abandon(statements.iter().map(|(_, sql)| sql.as_str())))?;
-        let texts = Vec::from_iter(statements.iter().map(|(_, sql)| sql.as_str()));
-        self.session.check_not_cut_off(text, &texts).inspect_err(|_| self.session.abandon(&texts))?;
-        drop(turn);
+        let (statements, _kept) = self.read_whole(text).inspect_err(|problem| self.note_refusal(text, problem))?;
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());
-        }
-        if statements.len() > 1 {
-            let mut read = statements
-                .iter()
-                .map(|(before, sql)| self.session.check_readable(sql).map_err(|problem| problem.after(before)));
-            if let Some(problem) = read.find_map(Result::err) {
-                self.session.abandon(&texts);
-                return Err(problem);
-            }
         }
         for (n, (before, sql)) in statements.iter().enumerate() {
             let is_last = n + 1 == statements.len();
@@ -157,14 +142,37 @@ impl Connection<'_> {
             if result.as_ref().is_err_and(Problem::is_columns_changed) {
                 result = self.simple_statement(before, sql, is_last);
             }
-            result.inspect_err(|_| self.session.abandon(&texts[n..]))?;
+            result?;
         }
         Ok(())
     }
 
+    /// Splits a simple query into its statements, and fails if any of several cannot be read.
+    fn read_whole<'t>(&mut self, text: &'t str) -> Checked<(Vec<(&'t str, String)>, Kept)> {
+        let turn = self.turn_to_split(text)?;
+        let statements = Vec::from_iter(statements(text));
+        // The text is bounded by the length of a message, but a statement of two bytes takes far more than those.
+        let kept = Kept::new(128 * statements.len().saturating_sub(1))?;
+        drop(turn);
+        for (before, sql) in statements.iter().filter(|_| statements.len() > 1) {
+            self.session.check_readable(sql).map_err(|problem| problem.after(before))?;
+        }
+        Ok((statements, kept))
+    }
+
+    /// Takes a simple query of which nothing has run. PostgreSQL refuses a whole message only for its syntax or its
+    /// encoding. It would have run the BEGIN of any other, so the client's next writes must not commit one by one.
+    fn note_refusal(&mut self, text: &str, problem: &Problem) {
+        if !matches!(problem.code, "42601" | "22021")
+            && control::leave_transaction_open(statements(text).map(|(_, sql)| sql))
+        {
+            self.session.begin_block();
+        }
+    }
+
     fn turn_to_split(&mut self, text: &str) -> Checked<Option<Turn>> {
         self.session.begin_statement();
-        Turn::to_read(text.len()).inspect_err(|_| self.session.abandon(statements(text).map(|(_, sql)| sql)))
+        Turn::to_read(text.len())
     }
 
     fn simple_statement(&mut self, before: &str, sql: &str, is_last: bool) -> Checked<()> {
@@ -191,18 +199,12 @@ impl Connection<'_> {
                 let (before, sql) = match &mut Vec::from_iter(statements(&parse.query))[..] {
                     [] => Default::default(),
                     [only] => std::mem::take(only),
-                    several => {
-                        self.session.abandon(several.iter().map(|(_, sql)| sql.as_str()));
-                        return Err(Problem::new("42601", "a prepared statement cannot hold several commands"));
-                    }
+                    _ => return Err(Problem::new("42601", "a prepared statement cannot hold several commands")),
                 };
                 drop(turn);
-                let statement = self.session.prepare(&sql, &parse.type_oids).map_err(|problem| {
-                    self.session.abandon([sql.as_str()]);
-                    problem.after(before)
-                })?;
-                let kept = self.session.statements.insert(parse.name.unwrap_or_default(), statement);
-                kept.inspect_err(|_| self.session.abandon([sql.as_str()]))?;
+                let statement =
+                    self.session.prepare(&sql, &parse.type_oids).map_err(|problem| problem.after(before))?;
+                self.session.statements.insert(parse.name.unwrap_or_default(), statement)?;
                 self.wire.send(ParseComplete::new());
             }
             Request::Bind(bind) => {
@@ -255,8 +257,7 @@ impl Connection<'_> {
             types::parameter(oid, Some(binary::read(read_as, bytes).ok_or_else(unreadable)?))
         });
         let values = values.collect::<Checked<_>>()?;
-        let portal =
-            Portal::kept(statement.clone(), values).inspect_err(|_| self.session.abandon([&*statement.text]))?;
+        let portal = Portal::kept(statement.clone(), values)?;
         let portal = Portal { formats: bind.result_column_format_codes, ..portal };
         self.session.open_portal(bind.portal_name.unwrap_or_default(), portal)
     }

@@ -182,6 +182,17 @@ impl<'a> Words<'a> {
     }
 }
 
+/// Whether the last of `statements` that begins or ends a transaction is a BEGIN.
+pub fn leave_transaction_open(statements: impl Iterator<Item = String>) -> bool {
+    // Only a short statement may be parsed without a turn.
+    let short = statements.filter(|sql| sql.len() <= 16 << 10);
+    short.fold(false, |is_open, sql| match Words::new(&sql).control() {
+        Ok(Some(Control::Begin(_))) => true,
+        Ok(Some(Control::Commit | Control::Rollback)) => false,
+        _ => is_open,
+    })
+}
+
 fn setting(name: &[&str]) -> Checked<String> {
     Ok(match name {
         ["time", "zone"] => "timezone".into(),
@@ -212,12 +223,21 @@ fn modes(mut words: &[&str], prefix: &str) -> Checked<Vec<Assignment>> {
                 assign("read_only", if *access == "only" { "on" } else { "off" });
                 rest
             }
-            ["isolation", "level", level @ ..] if !level.is_empty() => {
-                let (level, rest) = level.split_at(if level[0] == "serializable" { 1 } else { level.len().min(2) });
-                assign("isolation", &level.join(" "));
+            ["isolation", "level", "serializable", rest @ ..] => {
+                assign("isolation", "serializable");
                 rest
             }
-            [word, ..] => return Err(Problem::new("42601", format!("`{word:.48}` is not a mode of a transaction"))),
+            ["isolation", "level", "repeatable", "read", rest @ ..] => {
+                assign("isolation", "repeatable read");
+                rest
+            }
+            ["isolation", "level", "read", level @ ("committed" | "uncommitted"), rest @ ..] => {
+                assign("isolation", &format!("read {level}"));
+                rest
+            }
+            _ => {
+                return Err(Problem::new("42601", format!("`{:.48}` is not a mode of a transaction", words.join(" "))));
+            }
         }
     }
 }

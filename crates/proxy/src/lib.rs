@@ -18,8 +18,6 @@ mod opening;
 mod peer;
 mod prepared;
 mod problem;
-mod psql_file;
-mod psql_script;
 mod session;
 mod settings;
 mod spool;

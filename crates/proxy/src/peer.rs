@@ -5,8 +5,6 @@
 use std::{
     fs,
     net::{IpAddr, SocketAddr, TcpStream},
-    os::unix::fs::FileTypeExt,
-    path::PathBuf,
     process::Command,
 };
 
@@ -23,30 +21,6 @@ pub struct Peer {
     to: SocketAddr,
 }
 
-/// A client's process.
-pub struct Program {
-    pub path: PathBuf,
-    pub arguments: Vec<String>,
-    /// Its folder in `/proc`.
-    process: PathBuf,
-}
-
-impl Program {
-    /// Whether it reads from a terminal, and from no file.
-    pub fn is_interactive(&self) -> bool {
-        let stdin = fs::metadata(self.process.join("fd/0"));
-        stdin.is_ok_and(|stdin| stdin.file_type().is_char_device()) && self.inputs().next().is_none()
-    }
-
-    /// The regular files that it now has open only to read them.
-    pub fn inputs(&self) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<> {
-        let links = fs::read_dir(self.process.join("fd")).into_iter().flatten().flatten();
-        // The mode of such a link says how its file was opened.
-        let links = links.filter(|link| link.metadata().is_ok_and(|link| link.permissions().readonly()));
-        links.filter_map(|link| Some((link.path(), fs::metadata(link.path()).ok().filter(fs::Metadata::is_file)?)))
-    }
-}
-
 impl Peer {
     pub fn of(socket: &TcpStream) -> std::io::Result<Self> {
         Ok(Self { from: socket.peer_addr()?, to: socket.local_addr()? })
@@ -55,38 +29,21 @@ impl Peer {
     /// Whether the client is known to run as the proxy's own user.
     pub fn is_own_user(self) -> bool {
         let user = rustix::process::geteuid().as_raw();
-        if cfg!(target_os = "linux") {
-            self.owner_and_inode().is_some_and(|(owner, _)| owner == user)
-        } else {
-            self.is_listed_by_lsof(user)
-        }
+        if cfg!(target_os = "linux") { self.owner() == Some(user) } else { self.is_listed_by_lsof(user) }
     }
 
-    /// The process of this `name` that holds the socket. Only Linux tells, and only of the same user's processes.
-    pub fn program(self, name: &str) -> Option<Program> {
-        let socket = PathBuf::from(format!("socket:[{}]", self.owner_and_inode()?.1));
-        fs::read_dir("/proc").ok()?.flatten().map(|entry| entry.path()).find_map(|process| {
-            let path = fs::read_link(process.join("exe")).ok().filter(|path| path.ends_with(name))?;
-            let mut files = fs::read_dir(process.join("fd")).ok()?.flatten();
-            files.find(|file| fs::read_link(file.path()).is_ok_and(|target| target == socket))?;
-            let line = fs::read(process.join("cmdline")).ok()?;
-            let arguments = String::from_utf8_lossy(&line).split('\0').map(String::from).collect();
-            Some(Program { path, arguments, process })
-        })
-    }
-
-    fn owner_and_inode(self) -> Option<(u32, u64)> {
+    fn owner(self) -> Option<u32> {
         let lists = ["/proc/net/tcp", "/proc/net/tcp6"].repeat(LOOKS_MAX);
         lists.into_iter().find_map(|list| self.find_in(&fs::read_to_string(list).ok()?))
     }
 
     /// A socket that has been closed is listed as root's, so only one that is still open counts.
-    fn find_in(self, list: &str) -> Option<(u32, u64)> {
+    fn find_in(self, list: &str) -> Option<u32> {
         list.lines().find_map(|line| match line.split_whitespace().collect::<Vec<_>>()[..] {
             [_, local, remote, ESTABLISHED, _, _, _, user, _, inode, ..]
                 if inode != "0" && address(local)? == self.from && address(remote)? == self.to =>
             {
-                user.parse().ok().zip(inode.parse().ok())
+                user.parse().ok()
             }
             _ => None,
         })
@@ -136,7 +93,7 @@ mod tests {
             2: 0100007F:9C41 0100007F:1539 05 00000000:00000000 03:00000F2B 00000000     0 0 0 3
             3: 0000000000000000FFFF00000100007F:9C42 0000000000000000FFFF00000100007F:1539 01 0:0 0:0 0 1002 0 73 1";
         let peer = |port| Peer { from: ([127, 0, 0, 1], port).into(), to: ([127, 0, 0, 1], 5433).into() };
-        let owner = |port| peer(port).find_in(list).map(|(owner, _)| owner);
+        let owner = |port| peer(port).find_in(list);
         assert_eq!([40_000, 40_001, 40_002, 40_003].map(owner), [Some(1001), None, Some(1002), None]);
     }
 }

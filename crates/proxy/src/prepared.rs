@@ -86,10 +86,6 @@ impl Prepared {
         }
         let on_ledger = match Self::of_ledger(text, &words, declared, sight.catalogue) {
             Ok((prepared, true)) => return Ok(prepared),
-            _ if troth_sql::swallows_boundary(text) => {
-                return Err(Problem::new("42601", "this statement runs into one that begins or ends a transaction")
-                    .hint("end it with `;`, or put its last word in double quotes if that is a name"));
-            }
             other => other.map(|(prepared, _)| prepared),
         };
         if let Some(constants) = Self::of_constants(text, declared, sight.catalogue) {
@@ -234,14 +230,6 @@ impl Prepared {
 impl Statements {
     pub fn get(&self, name: &str) -> Checked<Rc<Prepared>> {
         self.by_name.get(name).map(|(statement, _)| statement.clone()).ok_or_else(|| missing(name))
-    }
-
-    /// Whether `sql` is an EXECUTE of one that is known to be a query.
-    pub fn executes_query(&self, sql: &str) -> bool {
-        let Ok(Some(Control::Execute { name, .. })) = Words::new(sql).control() else { return false };
-        self.get(&name).is_ok_and(|named| {
-            matches!(named.body, Body::Ledger { is_query: true, .. } | Body::Constants(_) | Body::Local(_))
-        })
     }
 
     pub fn insert(&mut self, name: String, statement: impl Into<Rc<Prepared>>) -> Checked<()> {

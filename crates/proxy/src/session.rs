@@ -10,10 +10,8 @@ use super::{
     ledger::Ledger,
     local::Sight,
     memory::{Kept, Running, Turn},
-    peer::Peer,
     prepared::{self, Body, Prepared, Statements},
     problem::{Checked, Problem},
-    psql_script::PsqlScript,
     settings::Settings,
     spool::{self, Rows},
     transaction::Transaction,
@@ -21,7 +19,7 @@ use super::{
 use pgwire::messages::response::TransactionStatus;
 use std::{collections::HashMap, mem, rc::Rc};
 use troth_model::{Datum, Governance, Statement};
-use troth_sql::{Boundary, Command};
+use troth_sql::Command;
 
 const PORTALS_MAX: usize = 64;
 const UNSENT: &str = "none yet: nothing is sent until the transaction commits";
@@ -36,7 +34,6 @@ pub struct Session<'a> {
     portals_committed: u64,
     settings: Settings,
     transaction: Transaction,
-    script: PsqlScript,
 }
 
 /// A statement with its values. A cursor is one too.
@@ -89,19 +86,10 @@ impl Portal {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(mut ledger: Ledger<'a>, settings: Settings, peer: Peer) -> Self {
+    pub fn new(mut ledger: Ledger<'a>, settings: Settings) -> Self {
         ledger.warrant = NO_WARRANT.into();
         let (statements, portals, transaction) = Default::default();
-        Self {
-            ledger,
-            statements,
-            portals,
-            portals_opened: 0,
-            portals_committed: 0,
-            settings,
-            transaction,
-            script: PsqlScript::new(peer),
-        }
+        Self { ledger, statements, portals, portals_opened: 0, portals_committed: 0, settings, transaction }
     }
 
     pub fn status(&self) -> TransactionStatus {
@@ -137,18 +125,9 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Takes the statements that an error kept from running. If they would have left a transaction open, one opens, and
-    /// that error fails it. PostgreSQL would stay idle, and commit the client's next writes one by one.
-    pub fn abandon(&mut self, statements: impl IntoIterator<Item = impl AsRef<str>>) {
-        let last = statements.into_iter().filter_map(|sql| troth_sql::boundary(sql.as_ref())).last();
-        self.transaction.is_block |= matches!(last, Some(Boundary::Begin | Boundary::Savepoint));
-    }
-
-    /// Takes a simple query and its statements, and refuses it if it looks like a write of a damaged script.
-    pub fn check_not_cut_off(&mut self, text: &str, statements: &[&str]) -> Checked<()> {
-        let may_sign = self.ledger.key().is_ok();
-        self.script.note_message(text, self.settings.get("application_name").unwrap_or_default(), may_sign);
-        self.script.check_statements(statements, &self.statements, may_sign, self.transaction.is_block)
+    /// Opens a transaction that lasts until COMMIT or ROLLBACK.
+    pub fn begin_block(&mut self) {
+        self.transaction.is_block = true;
     }
 
     /// Starts the statement's timeout, and forgets earlier cancellations.
@@ -170,7 +149,6 @@ impl<'a> Session<'a> {
 
     fn end(&mut self) -> Transaction {
         self.settings.end_transaction();
-        self.script.note_end_of_transaction();
         self.portals.retain(|_, portal| portal.is_held);
         mem::take(&mut self.transaction)
     }

@@ -22,7 +22,7 @@ use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream, TokenSlice};
 use winnow::token::any;
 
-pub use self::boundary::{Boundary, boundary, comment_swallows_begin, may_hide_begin, swallows_boundary};
+pub use self::boundary::{Boundary, boundary, comment_swallows_begin, may_hide_begin};
 pub use self::token::{BYTE_ORDER_MARK, is_in_word};
 use self::token::{Kind, Token};
 use crate::error::{Checked, Mistake, Span, excerpt};
@@ -64,15 +64,6 @@ pub fn is_write(text: &str) -> bool {
 
 pub fn is_rollback(text: &str) -> bool {
     matches!(statement(text), Ok(Statement::Rollback))
-}
-
-/// Whether `text` is an UPDATE or a DELETE without WHERE.
-pub fn changes_every_row(text: &str) -> bool {
-    match statement(text) {
-        Ok(Statement::Update(update)) => update.filter.is_none(),
-        Ok(Statement::Delete(delete)) => delete.filter.is_none(),
-        _ => false,
-    }
 }
 
 /// The names that a statement gives without a schema where a table is wanted. They include those of views and of WITH.

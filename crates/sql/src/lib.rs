@@ -50,8 +50,8 @@ pub use error::{ErrorKind, SqlError, ValueError};
 pub use evaluation::{Evaluation, EvaluationError, Step};
 pub use formula::Formula;
 pub use grammar::{
-    Boundary, boundary, changes_every_row, comment_swallows_begin, hex_bytes, is_proposal, is_rollback, is_write,
-    may_hide_begin, quoted_name, selects_all_columns, swallows_boundary, unqualified_tables,
+    Boundary, boundary, comment_swallows_begin, hex_bytes, is_proposal, is_rollback, is_write, may_hide_begin,
+    quoted_name, selects_all_columns, unqualified_tables,
 };
 pub use interval::Interval;
 pub use kind::Kind;

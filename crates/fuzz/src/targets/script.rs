@@ -23,11 +23,7 @@ pub fn run(bytes: &[u8]) {
     let statements = split([&*text]);
     assert_eq!(statements, split(text.split_inclusive(|_| true)), "it matters how the text arrives");
     for sql in statements {
-        let _ = (
-            troth_sql::may_hide_begin(&sql),
-            troth_sql::comment_swallows_begin(&sql),
-            troth_sql::changes_every_row(&sql),
-        );
+        let _ = (troth_sql::may_hide_begin(&sql), troth_sql::comment_swallows_begin(&sql));
         let is_alone = !session.is_in_transaction();
         match chain.run(&mut session, &sql) {
             Ok(Ran::Commit(body)) => {

@@ -53,9 +53,6 @@ impl Session<'_> {
     ) -> Checked<Progress> {
         self.ledger.warrant = NO_WARRANT.into();
         self.transaction.has_run = true;
-        if options.format != copy::Format::Binary {
-            self.script.check_data(data)?;
-        }
         let (zone, mut catalogue) = (insert.zone_in(self.settings.zone()), self.ledger.catalogue());
         let (mut target, mut all_rows, mut bytes) = (None, Vec::new(), 0);
         copy::decode(data, options, columns, |row| {

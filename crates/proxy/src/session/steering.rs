@@ -12,9 +12,8 @@ impl Session<'_> {
     pub(super) fn control(&mut self, control: &Control, statement: &Prepared) -> Checked<Progress> {
         let tag = match control {
             Control::Begin(modes) => {
-                self.script.check_begin(self.transaction.has_written())?;
-                // First, so that a mode that is refused leaves a failed transaction, and not autocommit.
-                self.transaction.is_block = true;
+                // A mode that comes too late fails the transaction, as in PostgreSQL.
+                self.begin_block();
                 self.assign(modes, true)?;
                 "BEGIN"
             }

@@ -4,7 +4,6 @@
 //! itself, and the `ROLLBACK` at the end would undo nothing. So the guess here leans towards `BEGIN`: a wrong guess
 //! only holds back writes until the next `ROLLBACK`.
 
-use super::keyword;
 use super::token::{self, Kind};
 use crate::Dialect;
 use crate::syntax::Statement;
@@ -39,14 +38,6 @@ pub fn boundary(text: &str) -> Option<Boundary> {
         Ok(_) => trailing_boundary(&code(text)),
         Err(_) => guess(text),
     }
-}
-
-/// Whether a statement ends in another that begins or ends a transaction. It is for SQL that a laxer parser will read.
-pub fn swallows_boundary(text: &str) -> bool {
-    let text = without_brackets(text);
-    let tokens = token::tokens(&text).unwrap_or_default();
-    let last = tokens.iter().rfind(|token| token.kind != Kind::End && **token != ";" && !is_mode(token.text));
-    last.is_some_and(keyword::controls_transaction) || ends_in_opening(&code(&text))
 }
 
 /// Whether a `--` comment before the statement seems to have been cut off and to have run into a `BEGIN;`.

@@ -5,9 +5,9 @@ use serde_json::json;
 use std::thread;
 
 /// No part of this may commit anything.
-pub const TRIAL: &str =
+const TRIAL: &str =
     "SELECT f.id FROM funds AS f WHERE name = 'Zoë' ORDER BY id; /* a */ SELECT * FROM funds LIMIT 1;\n";
-pub const ROLLED_BACK: &str = "BEGIN;\nDELETE FROM funds WHERE id = 7;\nROLLBACK;\n";
+const ROLLED_BACK: &str = "BEGIN;\nDELETE FROM funds WHERE id = 7;\nROLLBACK;\n";
 
 fn from_file(site: &Site, options: &[&str], script: &[u8]) -> Output {
     let file = tempfile::NamedTempFile::new_in(site.path("")).unwrap();
@@ -16,7 +16,7 @@ fn from_file(site: &Site, options: &[&str], script: &[u8]) -> Output {
 }
 
 #[track_caller]
-pub fn assert_nothing_was_sent(site: &Site) {
+fn assert_nothing_was_sent(site: &Site) {
     assert_eq!(
         site.sql_with(&["--strict"], "SELECT count(*) FROM troth_receipts").expect("verified")["rows"],
         json!([[0]])

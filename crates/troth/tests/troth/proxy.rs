@@ -3,10 +3,10 @@
 mod against_postgres;
 mod by_hand;
 mod copy;
-mod damaged_scripts;
 mod interpreter;
 mod known_issues;
 mod old_catalogues;
+mod scripts;
 mod settings;
 mod transactions;
 mod upserts;

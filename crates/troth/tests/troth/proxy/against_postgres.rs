@@ -5,7 +5,7 @@ pub mod oracle;
 
 use super::{KEY, Proxy};
 use crate::harness::Site;
-use oracle::{Case, Connection, Counts, Engine, Failure, Outcome, Server, Statement};
+use oracle::{Case, Connection, Counts, Failure, Server};
 use std::{net::TcpStream, sync::Mutex};
 
 const STATEMENTS_IN_CI: u64 = 3000;
@@ -27,16 +27,7 @@ fn answers_and_errors_agree_with_postgresql() {
     site.up(&["--servers", "4", "--schema", "schema.sql"]);
     let proxy = Proxy::start(&site, &KEY);
     let stream = TcpStream::connect(("127.0.0.1", proxy.port)).unwrap();
-    let mut troth = Autocommit(Connection::open(stream, "troth").unwrap());
+    let mut troth = Connection::open(stream, "troth").unwrap();
     case.run(&mut troth, setting("TROTH_STATEMENTS", STATEMENTS_IN_CI), WRITES_PERCENT);
     counts.into_inner().unwrap().assert_agreement();
-}
-
-/// A statement that fails and holds a word such as BEGIN opens a failed transaction, which would refuse all the rest.
-struct Autocommit(Connection);
-
-impl Engine for Autocommit {
-    fn run(&mut self, statement: &Statement) -> Outcome {
-        self.0.run(statement).inspect_err(|_| drop(self.0.ask("ROLLBACK")))
-    }
 }

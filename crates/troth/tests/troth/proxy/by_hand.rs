@@ -83,15 +83,14 @@ fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
             "1 2 E(42P05) Z(I) t T Z(I)",
         ),
         (vec![query("SELECT 'é'; SELECT nam FROM funds; SELECT 2")], "T D C(SELECT 1) E(42703 at 20) Z(I)"),
-        (
-            vec![query("BEGIN; SELEKT"), query("SELECT 1"), query("COMMIT")],
-            "E(42601 at 8) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)",
-        ),
-        // A BEGIN that is refused or skipped leaves a failed transaction, so the write after it does not commit.
-        (vec![query("BEGN"), query(&insert(20)), query("COMMIT")], "E(42601 at 1) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)"),
-        (vec![run("BEGIN IMMEDIATE"), sync(), run(&insert(20)), sync()], "E(42601) Z(E) E(25P02) Z(E)"),
-        (vec![run("BEGIN ISOLATION LEVEL SNAPSHOT"), sync(), query(&insert(20))], "1 2 E(22023) Z(E) E(25P02) Z(E)"),
-        (vec![query("SELEKT; BEGIN"), query(&insert(20))], "E(42601 at 1) Z(E) E(25P02) Z(E)"),
+        // Nothing of a message with a syntax error runs, so no transaction begins.
+        (vec![query("BEGIN; SELEKT"), query("SELECT 1")], "E(42601 at 8) Z(I) T D C(SELECT 1) Z(I)"),
+        (vec![query("BEGN")], "E(42601 at 1) Z(I)"),
+        (vec![run("BEGIN IMMEDIATE"), sync()], "E(42601) Z(I)"),
+        (vec![run("BEGIN ISOLATION LEVEL SNAPSHOT"), sync()], "E(42601) Z(I)"),
+        (vec![query("SELEKT; BEGIN")], "E(42601 at 1) Z(I)"),
+        // PostgreSQL would run this BEGIN, so the write after it does not commit.
+        (vec![query("BEGIN; TRUNCATE funds"), query(&insert(20))], "E(0A000) Z(E) E(25P02) Z(E)"),
         (vec![query(&format!("BEGN; {}; COMMIT", insert(20)))], "E(42601 at 1) Z(I)"),
         (vec![parse("", "SELECT 1; SELECT 2"), sync()], "E(42601) Z(I)"),
         // The last write gets no tag unless all have committed, and none commits without a Sync.
@@ -121,7 +120,7 @@ fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
             ],
             "C(BEGIN) Z(T) E(22021) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)",
         ),
-        (vec![message(b'Q', &[b"BEGIN; SELECT '\xe9'\0"]), query("DELETE FROM funds")], "E(22021) Z(E) E(25P02) Z(E)"),
+        (vec![message(b'Q', &[b"BEGIN; SELECT '\xe9'\0"])], "E(22021) Z(I)"),
         (vec![message(b'P', &[b"\0SELECT '\xe9'\0\0\0"]), run(&insert(23)), sync()], "E(22021) Z(I)"),
         (
             vec![query("BEGIN"), query(&" ".repeat(5 << 20)), query("DELETE FROM funds")],
@@ -212,10 +211,6 @@ fn a_begin_inside_the_text_of_a_refused_query_opens_no_transaction() {
         (vec![query(refused), query("SELECT 1")], "D C(SELECT 1) Z(I)"),
         (vec![parse("", refused), sync(), query("SELECT 1")], "D C(SELECT 1) Z(I)"),
     ]);
-    // A missing `;` has swallowed a real one, so the write must still be held back.
-    let site = site_on(NUMBERS);
-    let messages = [query(&format!("{refused} BEGIN WORK")), query("INSERT INTO t VALUES (1)")];
-    assert!(story(&Proxy::start(&site, &KEY), &messages).ends_with("E(25P02) Z(E)"));
 }
 
 #[test]

@@ -36,3 +36,18 @@ fn an_idle_proxy_knows_a_type_that_a_proposal_has_added() {
         assert_eq!(proxy.psql(sql).ok(), shown);
     }
 }
+
+#[test]
+fn a_failed_statements_wait_for_the_catalogue_is_not_the_next_ones() {
+    let site = crate::harness::Site::openhand(1);
+    crate::governance::pass(&site, "ALTER TABLE funds ADD COLUMN size BIGINT");
+    let upstream = site.network().servers[0].url.clone();
+    let slow = crate::relay::relay(move |exchange| {
+        std::thread::sleep(std::time::Duration::from_secs(6));
+        exchange.pass_to(&upstream)
+    });
+    let proxy = Proxy::start(&site, &["--server", &slow, "--timeout", "11"]);
+    let queries = ["-c", "SELECT sise FROM funds", "-c", "SELECT count(*) FROM funds"];
+    let said = super::said(std::process::Command::new("psql").args(["-XAt", &proxy.url()]).args(queries));
+    assert_eq!(said.out, "2\n", "{}", said.err);
+}

@@ -49,6 +49,12 @@ impl Server {
         self.connect(&name).unwrap()
     }
 
+    /// The address of its first database, for psql.
+    #[allow(dead_code, reason = "only the tests of the proxy run psql")]
+    pub fn url(&self) -> String {
+        format!("postgresql:///postgres?user=postgres&host={}", self.folder.path().display())
+    }
+
     fn connect(&self, database: &str) -> Option<Connection> {
         Connection::open(UnixStream::connect(self.folder.path().join(".s.PGSQL.5432")).ok()?, database)
     }
