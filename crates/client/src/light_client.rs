@@ -7,8 +7,8 @@ mod writing;
 
 use crate::{
     Accepted, Backoff, Call, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PageRequest, PagedQuery,
-    Platform, Question, RequestTask, SharedClient, SignatureCache, Step, Warrant, request::buffers::Buffers,
-    trust::clock::TimeBound, trust::question::Reached,
+    Platform, Question, RequestTask, SharedClient, SignatureCache, Step, TrustedState, Warrant,
+    request::buffers::Buffers, trust::clock::TimeBound, trust::question::Reached,
 };
 use futures_util::future::{Either, select};
 use std::{
@@ -94,6 +94,16 @@ impl<D: Platform> LightClientOn<D> {
     pub async fn recall(&self) -> Result<(), Error> {
         let timeout = self.limits().timeout;
         self.at_home(self.now().steady.saturating_add(timeout), |_| ()).await
+    }
+
+    /// What it would keep in a home. See [`Client::memory`].
+    pub fn memory(&self) -> TrustedState {
+        self.client().memory().clone()
+    }
+
+    /// See [`Client::recall`].
+    pub fn recall_memory(&self, stored: TrustedState) {
+        self.client().recall(stored);
     }
 
     /// See [`Client::recall_experience`].

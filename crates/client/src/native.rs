@@ -1,5 +1,6 @@
 //! The core, driven by tokio, HTTP and files. Every future here needs a tokio runtime.
 
+mod browser;
 pub(crate) mod call_queue;
 mod connect_timeout;
 pub(crate) mod dialling;

@@ -4,6 +4,7 @@ pub mod accept;
 mod addresses;
 pub mod client;
 pub mod clock;
+pub mod cross_checks;
 pub mod question;
 pub mod signature_cache;
 mod stall;

@@ -2,7 +2,7 @@
 //!
 //! `schedule` says what is due, `pacer` and `load` send it, `record` notes how each request ended, and `watch` what it
 //! cost. That makes a [`Run`], which may be merged with other machines'. `plain` checks a sample of its answers, and
-//! `report` sums up. `visitors` come and go within the budget of `sockets`. `lean` makes the load cheaper to offer.
+//! `report` sums up. `visitors`, or the `impatient`, come and go within the budget of `sockets`. `lean` makes the load cheaper to offer.
 //! `journal/benchmark.md` says why it measures as it does. `company` adds a flood or a hot fund.
 //! [`Alone`] measures one database with no cluster.
 
@@ -12,6 +12,7 @@ mod figures;
 mod flood;
 mod histogram;
 mod hot;
+mod impatient;
 mod lean;
 mod load;
 mod machine;
@@ -275,6 +276,7 @@ fn run(
         seed,
         scale: ledger.scale(),
         servers: servers.urls().len(),
+        network_json_bytes: serde_json::to_vec_pretty(network).map_or(0, |file| file.len() as u64),
         load: load.clone(),
         record: crowd.take_record(),
         watch,

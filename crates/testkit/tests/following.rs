@@ -314,6 +314,32 @@ async fn one_honest_address_saves_a_client_that_has_slept_for_over_a_day() {
     assert_eq!(besiege(forged_until(2 * DAY), 2 * DAY, &home).await, ([1; 3], 3));
 }
 
+/// Each of a benchmark's thousands of clients used to call every address until the first had finished.
+#[tokio::test]
+async fn the_clients_of_one_process_make_one_cross_check_between_them() {
+    let (mut honest, wall) = (after_epochs(&[12]), TestChain::FOUNDED.after(DAY));
+    honest.commit_at(wall.after(Duration::from_secs(1)), &[]);
+    let signature_cache = Arc::new(SignatureCache::new(&honest.network).unwrap());
+    let targets = Arc::<Mutex<Vec<String>>>::default();
+    let ask = async || {
+        let siege = Siege {
+            retired: forged_until(DAY),
+            honest: honest.clone(),
+            wall,
+            began: Instant::now(),
+            targets: targets.clone(),
+            signature_cache: signature_cache.clone(),
+            home: Home::default(),
+            delays_ms: [10, 500, 600],
+        };
+        let client = LightClientOn::on(siege, signature_cache.clone(), 3, Limits::default());
+        client.prefer(0);
+        client.ask(&query()).await.unwrap().warrant.header.header().epoch
+    };
+    assert_eq!(tokio::join!(ask(), ask(), ask()), (1, 1, 1));
+    assert_eq!(targets.lock().unwrap().iter().filter(|target| target.starts_with("/v1/epochs")).count(), 3);
+}
+
 /// A known issue. A client whose header is under a day old makes no survey.
 #[tokio::test]
 #[should_panic(expected = "G21:")]

@@ -7,11 +7,11 @@
 //! that its home then keeps is also the record that it has cross-checked.
 
 use super::first_to_finish;
-use crate::{Call, Client, LightClientOn, Now, Platform};
-use futures_util::future::{Either, select};
+use crate::{Call, Client, LightClientOn, Now, Platform, trust::cross_checks::Claim};
+use futures_util::future::{Either, FutureExt, select};
 use std::{
     pin::{Pin, pin},
-    sync::{MutexGuard, atomic::AtomicUsize},
+    sync::atomic::AtomicUsize,
     time::Duration,
 };
 use troth_model::{Reply, Timestamp};
@@ -30,15 +30,19 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub(super) type CrossCheck<F> = (Pin<Box<F>>, Duration);
 
 impl<D: Platform> LightClientOn<D> {
-    /// Has it make its own cross-check, although it shares its certifier. A benchmark's clients stand for separate devices.
+    /// Has it make its own cross-check at its next request, whatever its home holds and whatever other clients of this process
+    /// have done. A benchmark's clients stand for separate devices that are new or have slept for days.
+    #[doc(hidden)]
     pub fn cross_check_alone(&self) {
-        self.client().cross_checked = Default::default();
+        let mut client = self.client();
+        client.cross_checks = Default::default();
+        client.cross_checks.lock().presumes_sleep = true;
     }
 
     /// Begins a cross-check if one is due, unless another request has just begun one.
     pub(super) fn begin_cross_check(&self, deadline: Duration) -> Option<CrossCheck<impl Future<Output = ()>>> {
-        let is_due = self.has_slept() && self.now().steady >= self.client().cross_checking_until;
-        is_due.then(|| self.cross_check(WAIT_AFTER_SLEEP, deadline))
+        let claim = self.has_slept().then(|| self.client().cross_checks.claim())??;
+        Some(self.cross_check(Some(claim), WAIT_AFTER_SLEEP, deadline))
     }
 
     /// Returns once a reply may be judged. A request passes its `own` cross-check, unless that has ended.
@@ -50,34 +54,46 @@ impl<D: Platform> LightClientOn<D> {
         if let Some(cross_check) = own.filter(|(_, until)| self.now().steady < *until) {
             return self.finish_cross_check(cross_check).await;
         }
-        // The other request may be dropped, and a cross-check that was made offline counts for nothing.
-        let mut is_overdue = self.now().steady >= self.client().cross_checking_until;
+        // The other request may be dropped or never polled again, and a cross-check that was made offline counts for nothing.
+        let began = self.now().steady;
+        let patience_ends = began + WAIT_WHEN_BEHIND.min(deadline.saturating_sub(began) / 2);
         while self.has_slept() {
-            if is_overdue {
-                return self.finish_cross_check(self.cross_check(WAIT_AFTER_SLEEP, deadline)).await;
-            }
+            let claim = self.client().cross_checks.claim();
             let now = self.now().steady;
-            is_overdue = now >= deadline.min(self.client().cross_checking_until);
+            if claim.is_some() || now >= patience_ends {
+                return self.finish_cross_check(self.cross_check(claim, WAIT_AFTER_SLEEP, deadline)).await;
+            }
             self.platform.sleep_until(now + LOOK_EVERY).await;
         }
     }
 
     /// For a client that [was told a time long past](Client::needs_cross_check).
     pub(super) async fn cross_check_at_length(&self, deadline: Duration) {
-        self.finish_cross_check(self.cross_check(WAIT_WHEN_BEHIND, deadline)).await;
-        *self.client().cross_checked_at_length() = Some(self.now().wall);
+        let claim = self.client().cross_checks.claim();
+        self.finish_cross_check(self.cross_check(claim, WAIT_WHEN_BEHIND, deadline)).await;
+        let now = self.now();
+        self.client().cross_checks.lock().ended_at_length = Some(now.wall);
     }
 
-    async fn finish_cross_check(&self, (calls, until): CrossCheck<impl Future<Output = ()>>) {
-        select(calls, pin!(self.platform.sleep_until(until))).await;
-        *self.client().cross_checked() = Some(self.now().wall);
+    async fn finish_cross_check(&self, (mut calls, until): CrossCheck<impl Future<Output = ()>>) {
+        select(calls.as_mut(), pin!(self.platform.sleep_until(until))).await;
+        self.note_cross_checked();
+    }
+
+    fn note_cross_checked(&self) {
+        let now = self.now();
+        self.client().cross_checks.lock().ended = Some(now.wall);
     }
 
     /// It leaves the request at least half of its time. On a slow link, its calls go on for as long as none has been answered.
-    pub(super) fn cross_check(&self, wait: Duration, deadline: Duration) -> CrossCheck<impl Future<Output = ()>> {
+    fn cross_check(
+        &self,
+        mut claim: Option<Claim>,
+        wait: Duration,
+        deadline: Duration,
+    ) -> CrossCheck<impl Future<Output = ()>> {
         let now = self.now().steady;
         let until = now + wait.min(deadline.saturating_sub(now) / 2);
-        self.client().cross_checking_until = until;
         let (epoch, places) = {
             let client = self.client();
             (client.signature_cache.trust().epoch(), client.selector.servers())
@@ -94,13 +110,21 @@ impl<D: Platform> LightClientOn<D> {
                 }
             }
             let mut late = pin!(self.platform.sleep_until(until));
+            let mut is_late = false;
             while !calls.is_empty() {
                 let next = first_to_finish(&mut calls);
-                let reply = if is_answered {
-                    let Either::Left((reply, _)) = select(next, late.as_mut()).await else { break };
+                let reply = if is_late {
+                    let reply = if is_answered { next.now_or_never() } else { Some(next.await) };
+                    let Some(reply) = reply else { break };
                     reply
+                } else if let Either::Left((reply, _)) = select(next, late.as_mut()).await {
+                    reply
+                } else if is_answered {
+                    break;
                 } else {
-                    next.await
+                    is_late = true;
+                    drop(claim.take());
+                    continue;
                 };
                 if let Ok(reply) = reply {
                     // A false proof counts for nothing. A fork stays in the client's memory, which the next step stores.
@@ -108,9 +132,8 @@ impl<D: Platform> LightClientOn<D> {
                     is_answered = true;
                 }
             }
-            self.client().cross_checking_until = Duration::ZERO;
             if is_answered {
-                *self.client().cross_checked() = Some(self.now().wall);
+                self.note_cross_checked();
             }
         };
         (Box::pin(calls), until)
@@ -119,7 +142,9 @@ impl<D: Platform> LightClientOn<D> {
     /// A client with one address learns nothing by a cross-check that a reply would not tell it.
     fn has_slept(&self) -> bool {
         let (now, client) = (self.now(), self.client());
-        let known = client.memory.newest.as_ref().map(|newest| newest.header().time).max(*client.cross_checked());
+        let record = client.cross_checks.lock();
+        let newest = client.memory.newest.as_ref().filter(|_| !record.presumes_sleep);
+        let known = newest.map(|newest| newest.header().time).max(record.ended);
         client.selector.servers() > 1
             && !client.limits.undated
             && known.is_none_or(|time| now.wall.since(time) > BEHIND_MAX)
@@ -132,14 +157,6 @@ impl Client {
         let is_recent = |at: Timestamp| now.wall.since(at).max(at.since(now.wall)) < CROSS_CHECK_PAUSE;
         now.wall.since(time) > BEHIND_MAX
             && !self.limits.undated
-            && !self.cross_checked_at_length().is_some_and(is_recent)
-    }
-
-    fn cross_checked_at_length(&self) -> MutexGuard<'_, Option<Timestamp>> {
-        self.signature_cache.cross_checked_at_length.lock().expect("nothing panics under this lock")
-    }
-
-    fn cross_checked(&self) -> MutexGuard<'_, Option<Timestamp>> {
-        self.cross_checked.lock().expect("nothing panics under this lock")
+            && !self.cross_checks.lock().ended_at_length.is_some_and(is_recent)
     }
 }

@@ -1,7 +1,7 @@
 //! HTTP to a network's servers, over connections that stay open.
 
 use super::{
-    Environment, ServerVersions, WIRE_VERSION_HEADER,
+    Environment, ServerVersions, WIRE_VERSION_HEADER, browser,
     framing::CountedBody,
     http::{HttpClient, unreachable},
     sockets::{CALL_CONTEXT, CallContext, WatchedConnector},
@@ -43,6 +43,7 @@ pub struct Servers {
     watcher: Watcher,
     credentials: Option<Credentials>,
     accepts_stale: bool,
+    is_browser: bool,
 }
 
 /// What whoever watches is told of each call.
@@ -56,10 +57,13 @@ pub enum Sighting<'a> {
         fault: &'a Fault,
         after: Duration,
     },
-    /// These three are told only of the connections of [`Servers::apart`]. A socket is open from the attempt to connect.
+    /// The rest are told only of the connections of [`Servers::apart`]. A socket is open from the attempt to connect.
     SocketOpened,
     Connected,
     SocketClosed,
+    /// So many bytes went into a socket, or came out of one. They include those of TLS.
+    Sent(u64),
+    Received(u64),
 }
 
 #[derive(Clone, Default)]
@@ -310,6 +314,7 @@ impl Servers {
             watcher: Watcher::default(),
             credentials: None,
             accepts_stale: false,
+            is_browser: false,
         })
     }
 
@@ -337,10 +342,18 @@ impl Servers {
         Self { accepts_stale: true, ..self.clone() }
     }
 
+    /// The same, but its calls are [like a page's](browser). Follow this with [`Self::apart`].
+    #[doc(hidden)]
+    #[must_use]
+    pub fn like_a_browser(&self) -> Self {
+        Self { is_browser: true, ..self.clone() }
+    }
+
     /// The same, but with connections of its own, of which it keeps at most `idle_max` to each server while they are idle.
     #[must_use]
     pub fn apart(&self, idle_max: usize) -> Self {
-        let tcp = WatchedConnector { watcher: self.watcher.clone(), timeout: Arc::default() };
+        let tcp =
+            WatchedConnector { watcher: self.watcher.clone(), timeout: Arc::default(), is_browser: self.is_browser };
         let apart = |server: &Server| Server { pool: server.pool.apart(&tcp, idle_max), ..server.clone() };
         Self { servers: self.servers.iter().map(apart).collect(), ..self.clone() }
     }
@@ -408,9 +421,11 @@ impl Servers {
             began,
             has_low_priority: call.has_low_priority,
         };
+        let context = if self.is_browser { browser::context(context) } else { context };
         let exchange = server.exchange(self.request(call), time_max, bytes_max, note_head, heard);
         let ending = CALL_CONTEXT.scope(context, exchange).await;
-        ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
+        let ending = ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }));
+        if self.is_browser { ending.map_err(browser::fault) } else { ending }
     }
 
     /// Makes one call, and waits only for the head of its reply. The caller must limit its time and its bytes.
@@ -430,6 +445,9 @@ impl Servers {
         }
         if self.accepts_stale {
             request = request.header(CACHE_CONTROL, "max-stale");
+        }
+        if self.is_browser {
+            request = browser::with_headers(request);
         }
         request.body(call.body.into())
     }

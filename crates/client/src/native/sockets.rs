@@ -76,14 +76,17 @@ async fn note_if_slow<T>(handshake: impl Future<Output = T>, is_slow: &AtomicBoo
 pub(super) struct WatchedConnector {
     pub watcher: Watcher,
     pub timeout: Arc<ConnectTimeout>,
+    /// Whether its sockets keep the system's defaults, as [a browser's](super::browser) do.
+    pub is_browser: bool,
 }
 
 pub(super) struct WatchedSocket {
     tcp: TokioIo<TcpStream>,
     is_tls: bool,
+    is_browser: bool,
     writes: u32,
     framing: Framing,
-    _closing: ReportClosing,
+    closing: ReportClosing,
 }
 
 /// A connection that ends with a reset alone, which is one packet. An orderly close takes three and TLS's farewell
@@ -118,19 +121,24 @@ impl Service<Uri> for WatchedConnector {
         let is_slow = CALL_CONTEXT.try_with(|call| call.is_slow_to_connect.clone()).unwrap_or_default();
         let has_low_priority = CALL_CONTEXT.try_with(|call| call.has_low_priority).unwrap_or_default();
         let timeout = self.timeout.clone();
+        let is_browser = self.is_browser;
         let connect = async move {
             let is_tls = uri.scheme_str() == Some("https");
             let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
             let addresses =
                 resolver::SYSTEM.resolve(host, uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 })).await?;
-            let tcp = note_if_slow(timeout.limit(connect_to_any(addresses, has_low_priority)), &is_slow).await?;
+            let tcp = match is_browser {
+                true => TcpStream::connect(&addresses[..]).await.and_then(|tcp| tcp.set_nodelay(true).map(|()| tcp))?,
+                false => note_if_slow(timeout.limit(connect_to_any(addresses, has_low_priority)), &is_slow).await?,
+            };
             closing.0.tell(Sighting::Connected);
             Ok(WatchedSocket {
                 tcp: TokioIo::new(tcp),
                 is_tls,
+                is_browser,
                 writes: 0,
                 framing: Framing::default(),
-                _closing: closing,
+                closing,
             })
         };
         connect.boxed()
@@ -195,6 +203,7 @@ impl Connection for WatchedSocket {
 impl Read for WatchedSocket {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: ReadBufCursor) -> Poll<io::Result<()>> {
         let bytes = ready!(read_some(self.tcp.inner_mut(), context, into))?;
+        self.closing.0.tell(Sighting::Received(bytes));
         Poll::Ready(self.framing.note_read(bytes))
     }
 }
@@ -218,15 +227,19 @@ impl Write for WatchedSocket {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let write = self.writes.saturating_add(1);
-        if self.is_tls && write == LAST_HANDSHAKE_WRITE {
+        let corks = self.is_tls && !self.is_browser;
+        if corks && write == LAST_HANDSHAKE_WRITE {
             cork(self.tcp.inner().into(), true);
         }
         let written = ready!(Pin::new(&mut self.tcp).poll_write_vectored(context, slices));
-        if self.is_tls && write == LAST_HANDSHAKE_WRITE + 1 {
+        if corks && write == LAST_HANDSHAKE_WRITE + 1 {
             cork(self.tcp.inner().into(), false);
         }
         self.writes = write;
-        delay_acknowledgements(self.tcp.inner().into());
+        if !self.is_browser {
+            delay_acknowledgements(self.tcp.inner().into());
+        }
+        written.iter().for_each(|&bytes| self.closing.0.tell(Sighting::Sent(bytes as u64)));
         Poll::Ready(written)
     }
 

@@ -3,12 +3,9 @@
 use crate::{
     Now, SignatureCache, TrustedState,
     selector::ServerSelector,
-    trust::{addresses::Dialling, clock::Clock},
+    trust::{addresses::Dialling, clock::Clock, cross_checks::CrossChecks},
 };
-use std::{
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 use troth_model::{Timestamp, Transaction};
 use troth_verify::AnswerBudget;
 
@@ -28,10 +25,7 @@ pub struct Client {
     pub(crate) limits: Limits,
     pub(crate) selector: ServerSelector,
     pub(crate) dialling: Dialling,
-    /// Until when, by the monotonic clock, some request's cross-check may be under way.
-    pub(crate) cross_checking_until: Duration,
-    /// When it last cross-checked. Clients that share a certifier share this too.
-    pub(crate) cross_checked: Arc<Mutex<Option<Timestamp>>>,
+    pub(crate) cross_checks: CrossChecks,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -127,13 +121,12 @@ impl Client {
         let selector = ServerSelector::new(servers, signature_cache.trust().committee().faults(), seed);
         Self {
             memory: TrustedState::blank(&signature_cache),
-            cross_checked: signature_cache.cross_checked.clone(),
+            cross_checks: signature_cache.cross_checks.clone(),
             signature_cache,
             clock,
             limits,
             selector,
             dialling: Dialling::default(),
-            cross_checking_until: Duration::ZERO,
         }
     }
 

@@ -3,7 +3,8 @@
 //! They cost ten times what a page's proof does, and every reply for a quarter of a second has the same header.
 //! Phones in one process likewise share the stamps on a batch of nonces, and the notes of a backlog.
 
-use std::sync::{Arc, Mutex, RwLock};
+use super::cross_checks::CrossChecks;
+use std::sync::{Arc, RwLock};
 use troth_model::{BacklogNote, Catalogue, EpochProof, Header, Height, Network, Nonce, Reply, TimeReading, Timestamp};
 use troth_verify::{CertifiedHeader, Rejection, Stamped, TrustAnchor};
 
@@ -19,10 +20,7 @@ pub struct SignatureCache {
     /// As `network.json` has it.
     listed: TrustAnchor,
     newest: RwLock<Arc<TrustAnchor>>,
-    /// When a client last asked all its addresses for proofs of epochs, by the wall clock.
-    pub(crate) cross_checked: Arc<Mutex<Option<Timestamp>>>,
-    /// The same, but only counting the times when it gave them the longer wait.
-    pub(crate) cross_checked_at_length: Mutex<Option<Timestamp>>,
+    pub(crate) cross_checks: CrossChecks,
     recent: [RwLock<Option<CertifiedHeader>>; RECENT],
     batches: [RwLock<Option<Stamped>>; BATCHES],
     notes: [RwLock<Option<BacklogNote>>; NOTES],
@@ -33,15 +31,7 @@ impl SignatureCache {
         let (recent, batches) = ([const { RwLock::new(None) }; RECENT], [const { RwLock::new(None) }; BATCHES]);
         let (listed, notes) = (TrustAnchor::new(network)?, [const { RwLock::new(None) }; NOTES]);
         let newest = RwLock::new(listed.clone().into());
-        Ok(Self {
-            listed,
-            newest,
-            cross_checked: Arc::default(),
-            cross_checked_at_length: Mutex::new(None),
-            recent,
-            batches,
-            notes,
-        })
+        Ok(Self { listed, newest, cross_checks: CrossChecks::default(), recent, batches, notes })
     }
 
     /// The anchor of the newest epoch that any of its clients knows.

@@ -68,6 +68,9 @@ pub struct Figures {
 pub struct VisitReport {
     pub count: u64,
     pub queries_each: f64,
+    /// How many of them were browsers. Each fetches `network.json` with the app's page, which no other figure counts.
+    pub browsers: u64,
+    pub network_json_bytes: u64,
     /// From the end of one query to the same visitor's next.
     pub think_ms: Percentiles,
     /// Visitors that left early, because a load machine was short of sockets.
@@ -126,6 +129,10 @@ pub struct CallReport {
     pub by_server: Vec<u64>,
     /// How many TCP connections were made.
     pub connections: u64,
+    pub connections_per_request: f64,
+    /// All that went through the sockets for each query or write, with TLS's handshakes and the calls that were in vain.
+    pub bytes_sent_per_request: u64,
+    pub bytes_received_per_request: u64,
     /// The calls that failed, and the queries or writes that failed in the end, each by kind.
     pub failed_calls: BTreeMap<String, u64>,
     pub failed_requests: BTreeMap<String, u64>,
@@ -167,6 +174,8 @@ impl Figures {
             visits: run.load.setting.visits.map(|_| VisitReport {
                 count: tally.visits,
                 queries_each: thousandths(queries.all.count as f64 / tally.visits.max(1) as f64),
+                browsers: tally.browsers,
+                network_json_bytes: run.network_json_bytes,
                 think_ms: tally.thinking.percentiles(),
                 cut_short: tally.visits_cut_short,
             }),
@@ -257,7 +266,7 @@ impl ClassReport {
 
 impl CallReport {
     fn of(
-        Calls { by_server, spare, busy, connections, failed_calls, failed_requests }: &Calls,
+        Calls { by_server, spare, busy, connections, bytes_sent, bytes_received, failed_calls, failed_requests }: &Calls,
         requests: u64,
         servers: usize,
     ) -> Self {
@@ -268,6 +277,9 @@ impl CallReport {
             busy_after_ms: busy.percentiles(),
             by_server: (0..servers).map(|server| by_server.get(&server).copied().unwrap_or(0)).collect(),
             connections: *connections,
+            connections_per_request: thousandths(*connections as f64 / requests.max(1) as f64),
+            bytes_sent_per_request: bytes_sent / requests.max(1),
+            bytes_received_per_request: bytes_received / requests.max(1),
             failed_calls: failed_calls.clone(),
             failed_requests: failed_requests.clone(),
         }

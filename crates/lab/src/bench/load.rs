@@ -3,6 +3,7 @@
 use super::{
     Load, Progress, Stress,
     flood::FLOODER,
+    impatient::Visitors,
     lean::Skimmer,
     pacer::{Pacer, Turn},
     plain::Sample,
@@ -10,19 +11,19 @@ use super::{
     schedule::Rates,
     sockets::Sockets,
     tally::Work,
-    visitors::Visitors,
+    visitors::{self, Idlers, Visit, Visits},
 };
 use crate::{openhand, openhand::Keys};
 use parking_lot::Mutex;
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     thread,
     time::{Duration, Instant},
 };
-use troth_client::{LightClient, Limits, Selected, Servers, Sighting};
+use troth_client::{LightClient, Limits, Selected, Servers, Sighting, TrustedState};
 use troth_testkit::workload::{Dice, Ledger, Question, Stream};
 
 /// Over all load machines. At peak a donor then asks every 4 s, and one of the charities' staff writes every 10 s.
@@ -53,13 +54,16 @@ pub struct Crowd {
     /// Held by the first of the visitors' queries that wait for a socket, and how many those are.
     socket_queue: (tokio::sync::Mutex<()>, AtomicUsize),
     skimmer: Skimmer,
+    /// What the first visitor knew after its first answer. Those that have slept begin with it.
+    old_home: OnceLock<TrustedState>,
     log: Arc<Log>,
 }
 
 enum Donors {
     /// They stay for the whole run, and share connections. So one machine can hold many, and they learn as they go.
     Residents(Vec<LightClient>),
-    Visitors(Visitors<OwnClient>),
+    Impatient(Visitors<OwnClient>),
+    Visitors(Visits, Idlers),
 }
 
 /// A client that shares only the checking of certificates with the others.
@@ -72,14 +76,18 @@ struct Log {
     start: OnceLock<Instant>,
     record: Mutex<Record>,
     sockets: Sockets,
+    /// The bytes that the sockets of each kind of [`Work`] have sent and received, and that the record does not hold yet.
+    bytes: [[AtomicU64; 2]; 2],
 }
 
 type Answer = Result<Answered, Failure>;
 
 /// A query that is due.
+#[derive(Clone, Copy)]
 struct Asking<'a> {
     question: &'a Question,
     checks_proofs: bool,
+    is_sampled: bool,
 }
 
 impl Crowd {
@@ -88,6 +96,7 @@ impl Crowd {
             start: OnceLock::new(),
             record: Mutex::new(Record::new(&load.schedule)),
             sockets: Sockets::within_file_limit(load.setting.phones),
+            bytes: Default::default(),
         });
         // A pool keeps few enough idle connections that a burst of its requests leaves sockets for the others afterwards.
         let idle_percent = if load.setting.visits.is_some() { 15 } else { 40 };
@@ -100,13 +109,15 @@ impl Crowd {
         };
         Arc::new(Self {
             donors: match load.setting.visits {
-                Some(visits) => Donors::Visitors(Visitors::new(visits, load.setting.is_lean())),
+                Some(visits) if visits.impatient => Donors::Impatient(Visitors::new(visits, load.setting.is_lean())),
+                Some(visits) => Donors::Visitors(visits, Idlers::default()),
                 None => Donors::Residents(sharing_a_pool(DONORS, Work::Queries)),
             },
             staff: sharing_a_pool(STAFF, Work::Writes),
             timekeeper: LightClient::new(servers, Limits::default()),
             socket_queue: Default::default(),
             skimmer: Skimmer::default(),
+            old_home: OnceLock::new(),
             questions: load.schedule.each_second(|stage| stage.queries_per_s).collect(),
             writes: load.schedule.each_second(|stage| stage.rows_per_s - load.hot_rows_per_s()).collect(),
             servers: servers.clone(),
@@ -120,11 +131,17 @@ impl Crowd {
     pub fn run(self: &Arc<Self>, pacer: &Pacer) {
         self.log.start.get_or_init(|| pacer.start);
         let room = IN_FLIGHT_MAX.min(2 * self.sockets().budget);
-        let waiters = if let Donors::Visitors(_) = self.donors { self.waiters_max() } else { 0 };
+        let waiters = if let Donors::Residents(_) = self.donors { 0 } else { self.waiters_max() };
         thread::scope(|scope| {
-            let ask = |turn| self.clone().ask(turn);
             scope.spawn(move || {
-                pacer.pace(Stream::QuestionArrival, &self.questions, IN_FLIGHT_MAX.min(room + waiters), ask)
+                let room = IN_FLIGHT_MAX.min(room + waiters);
+                if let Donors::Visitors(..) = self.donors {
+                    let queries = self.load.schedule.each_second(|stage| stage.queries_per_s);
+                    let visits = queries.map(|queries| queries / visitors::QUERIES_MEAN).collect();
+                    pacer.pace(Stream::QuestionArrival, &visits, room, |turn| self.clone().visit(turn));
+                } else {
+                    pacer.pace(Stream::QuestionArrival, &self.questions, room, |turn| self.clone().ask(turn));
+                }
             });
             pacer.pace(Stream::WriteArrival, &self.writes, room, |turn| self.clone().write(turn));
         });
@@ -132,9 +149,10 @@ impl Crowd {
 
     /// Call this after each second. Visitors then leave on time even when no query is due.
     pub fn end_second(&self, second: usize) -> Progress {
-        if let Donors::Visitors(visitors) = &self.donors {
+        if let Donors::Impatient(visitors) = &self.donors {
             visitors.let_leave(self.log.now());
         }
+        self.log.record_bytes(second.saturating_sub(1));
         Progress::of(&self.log.record.lock().seconds, second)
     }
 
@@ -143,6 +161,7 @@ impl Crowd {
     }
 
     pub fn take_record(&self) -> Record {
+        self.log.record_bytes(usize::MAX);
         std::mem::replace(&mut self.log.record.lock(), Record::new(&self.load.schedule))
     }
 
@@ -154,18 +173,78 @@ impl Crowd {
         // Drawn, because every fifth would always fall to the same phones, and of five machines to the same one.
         let mut dice = Dice::new(self.ledger.seed(), Stream::Waking, turn.n);
         let wakes = dice.percent(WAKING_PERCENT);
-        let is_sampled = dice.fraction() * self.questions.total() < SAMPLES;
-        let checks_proofs = is_sampled || self.load.setting.checked_percent.is_none_or(|percent| dice.percent(percent));
-        let asking = Asking { question: &question, checks_proofs };
+        let asking = self.asking(&question, &mut dice);
         let (asker, answer) = match &self.donors {
             _ if !turn.has_room => (Asker { woke: wakes, ..Asker::default() }, Err(Failure::overflow())),
             Donors::Residents(phones) => self.ask_as_resident(self.whose_turn(phones, turn.n), wakes, asking).await,
-            Donors::Visitors(visitors) => self.ask_as_visitor(visitors, wakes, has_socket, &mut dice, asking).await,
+            Donors::Impatient(visitors) => self.ask_impatiently(visitors, wakes, has_socket, &mut dice, asking).await,
+            Donors::Visitors(..) => unreachable!("they are paced by visits"),
         };
-        let timing = Timing { due: turn.due, sent, finished: self.log.now() };
+        self.note(Timing { due: turn.due, sent, finished: self.log.now() }, asking, asker, answer);
+    }
+
+    /// One real visitor, from its arrival until it leaves or the run ends.
+    async fn visit(self: Arc<Self>, turn: Turn) {
+        let Donors::Visitors(visits, idlers) = &self.donors else { unreachable!("only they are paced by visits") };
+        let mut dice = Dice::new(self.ledger.seed(), Stream::Waking, turn.n);
+        let visit = Visit::draw(&mut dice);
+        let client = self.own_client(visit.is_browser);
+        client.phone.cross_check_alone();
+        if let Some(home) = self.old_home.get().filter(|_| visit.is_returning) {
+            client.phone.recall_memory(home.clone());
+        }
+        self.log.record.lock().part_at(turn.due).browsers += u64::from(visit.is_browser);
+        let end = self.load.schedule.window().end;
+        let mut due = turn.due;
+        let mut thought_for = None;
+        for query in 0..visit.queries {
+            let must_connect = client.open_sockets.load(Relaxed) == 0;
+            let has_socket = !must_connect || turn.has_room && self.wait_for_socket().await;
+            let sent = self.log.now();
+            let number = turn.n * visitors::QUERIES.end + query;
+            let question = self.ledger.question(number, self.writes.expected_by(due) as u64, &self.load.classes);
+            let asking = self.asking(&question, &mut dice);
+            let answer = if !turn.has_room {
+                Err(Failure::overflow())
+            } else if must_connect && !self.find_socket() && !has_socket {
+                Err(Failure::no_socket())
+            } else {
+                self.answer(&client.phone, asking).await
+            };
+            if answer.is_ok() {
+                self.old_home.get_or_init(|| client.phone.memory());
+            }
+            let finished = self.log.now();
+            let asker = Asker { woke: query == 0, must_connect, thought_for };
+            self.note(Timing { due, sent, finished }, asking, asker, answer);
+
+            let will_ask_again = query + 1 < visit.queries;
+            let pause = if will_ask_again {
+                visits.draw_think_time(&mut dice)
+            } else {
+                Duration::from_millis(visits.linger_ms)
+            };
+            due = finished + pause;
+            thought_for = Some(pause);
+            // A visit for which this machine has no room fails all its queries at once, and so frees its place.
+            if !turn.has_room {
+                due = turn.due;
+            } else if !idlers.rest(due.min(end).saturating_sub(self.log.now()), will_ask_again).await || due >= end {
+                return;
+            }
+        }
+    }
+
+    fn asking<'a>(&self, question: &'a Question, dice: &mut Dice) -> Asking<'a> {
+        let is_sampled = dice.fraction() * self.questions.total() < SAMPLES;
+        let checks_proofs = is_sampled || self.load.setting.checked_percent.is_none_or(|percent| dice.percent(percent));
+        Asking { question, checks_proofs, is_sampled }
+    }
+
+    fn note(&self, timing: Timing, Asking { question, is_sampled, .. }: Asking, asker: Asker, answer: Answer) {
         self.log.record.lock().question(timing, question.class(), self.ledger.scale().ids, asker, &answer);
         if let (true, Ok(Answered { warrant, rows: Some(rows) })) = (is_sampled, answer) {
-            let sample = Sample::new(question, warrant.as_of, rows);
+            let sample = Sample::new(question.clone(), warrant.as_of, rows);
             self.log.record.lock().samples.push(sample);
         }
     }
@@ -182,7 +261,7 @@ impl Crowd {
         (asker, self.answer(phone, asking).await)
     }
 
-    async fn ask_as_visitor(
+    async fn ask_impatiently(
         &self,
         visitors: &Visitors<OwnClient>,
         is_new: bool,
@@ -201,13 +280,19 @@ impl Crowd {
         if asker.must_connect && !self.find_socket() && !has_socket {
             return (asker, Err(Failure::no_socket()));
         }
-        let visitor = returning.unwrap_or_else(|| visitors.arrive(self.own_client(), now, dice));
+        let visitor = returning.unwrap_or_else(|| {
+            let client = self.own_client(false);
+            if self.load.setting.visits.is_some_and(|visits| visits.surveys) {
+                client.phone.cross_check_alone();
+            }
+            visitors.arrive(client, now, dice)
+        });
         let answer = self.answer(&visitor.client.phone, asking).await;
         visitors.put_back(visitor, now, self.log.now(), dice);
         (asker, answer)
     }
 
-    fn own_client(&self) -> OwnClient {
+    fn own_client(&self, is_browser: bool) -> OwnClient {
         let open_sockets = Arc::new(AtomicUsize::new(0));
         let count = open_sockets.clone();
         let log = self.log.clone();
@@ -219,10 +304,8 @@ impl Crowd {
             }
             log.saw(Work::Queries, sighting);
         });
+        let servers = if is_browser { servers.like_a_browser() } else { servers };
         let phone = LightClient::new(&servers.apart(usize::MAX), self.load.setting.limits());
-        if self.load.setting.visits.is_some_and(|visits| visits.surveys) {
-            phone.cross_check_alone();
-        }
         OwnClient { phone, open_sockets }
     }
 
@@ -233,7 +316,7 @@ impl Crowd {
     /// Whether there is room for a visitor's query, now or soon.
     async fn wait_for_socket(&self) -> bool {
         let (first, waiters) = &self.socket_queue;
-        if !matches!(self.donors, Donors::Visitors(_)) || self.sockets().have_room() && waiters.load(Relaxed) == 0 {
+        if matches!(self.donors, Donors::Residents(_)) || self.sockets().have_room() && waiters.load(Relaxed) == 0 {
             return self.sockets().have_room();
         }
         let wait = async {
@@ -251,10 +334,13 @@ impl Crowd {
     /// Whether a request may connect. When sockets are scarce, two idle visitors make way for it, since a request may
     /// open more than one.
     fn find_socket(&self) -> bool {
-        if let Donors::Visitors(visitors) = &self.donors
-            && self.sockets().are_scarce()
-        {
-            let cut_short = (0..2).filter(|_| visitors.cut_one_short()).count();
+        let cut_one_short = || match &self.donors {
+            Donors::Residents(_) => false,
+            Donors::Impatient(visitors) => visitors.cut_one_short(),
+            Donors::Visitors(_, idlers) => idlers.cut_one_short(),
+        };
+        if self.sockets().are_scarce() {
+            let cut_short = (0..2).filter(|_| cut_one_short()).count();
             self.log.record.lock().part_at(self.log.now()).visits_cut_short += cut_short as u64;
         }
         self.sockets().have_room()
@@ -310,7 +396,20 @@ impl Log {
         match sighting {
             Sighting::SocketOpened => self.sockets.opened(),
             Sighting::SocketClosed => self.sockets.closed(),
+            Sighting::Sent(bytes) => _ = self.bytes[work as usize][0].fetch_add(bytes, Relaxed),
+            Sighting::Received(bytes) => _ = self.bytes[work as usize][1].fetch_add(bytes, Relaxed),
             _ => self.record.lock().saw(self.now(), work, sighting),
+        }
+    }
+
+    /// Counts the bytes since the last call towards this second.
+    fn record_bytes(&self, second: usize) {
+        let mut record = self.record.lock();
+        for work in [Work::Queries, Work::Writes] {
+            let [sent, received] = self.bytes[work as usize].each_ref().map(|bytes| bytes.swap(0, Relaxed));
+            let calls = record.part_at(Duration::from_secs(second as u64)).calls(work);
+            calls.bytes_sent += sent;
+            calls.bytes_received += received;
         }
     }
 }

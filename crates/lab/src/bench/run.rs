@@ -11,6 +11,8 @@ pub struct Run {
     pub(super) seed: u64,
     pub(super) scale: Scale,
     pub(super) servers: usize,
+    #[serde(default)]
+    pub(super) network_json_bytes: u64,
     pub(super) load: Load,
     pub(super) record: Record,
     pub(super) watch: Watch,
@@ -96,6 +98,7 @@ mod tests {
             seed: 1,
             scale: Scale::full(0),
             servers: 12,
+            network_json_bytes: 0,
             load: Load { classes: Class::ALL.into(), schedule, setting: Setting::default() },
             record,
             watch: Watch { machines: Vec::new(), servers: Vec::new() },

@@ -35,6 +35,8 @@ pub struct Tally {
     #[serde(default)]
     pub unchecked_proofs: u64,
     pub visits: u64,
+    #[serde(default)]
+    pub browsers: u64,
     pub thinking: Distribution,
     /// Visitors that had to leave early, because this machine was short of sockets.
     pub visits_cut_short: u64,
@@ -65,6 +67,10 @@ pub struct Calls {
     /// How long each 429 took to come.
     pub busy: Distribution,
     pub connections: u64,
+    #[serde(default)]
+    pub bytes_sent: u64,
+    #[serde(default)]
+    pub bytes_received: u64,
     /// Those that failed, by kind. A lie is found only later, and is not among them.
     pub failed_calls: BTreeMap<String, u64>,
     /// The queries or writes that failed in the end, by kind, and by when they were due.
@@ -117,7 +123,7 @@ impl Calls {
                 }
                 *self.failed_calls.entry(Self::kind_of(fault)).or_default() += 1;
             }
-            Sighting::SocketOpened | Sighting::SocketClosed => {}
+            Sighting::SocketOpened | Sighting::SocketClosed | Sighting::Sent(_) | Sighting::Received(_) => {}
         }
     }
 
@@ -151,6 +157,7 @@ impl AddAssign<&Self> for Tally {
         self.rerouted += other.rerouted;
         self.unchecked_proofs += other.unchecked_proofs;
         self.visits += other.visits;
+        self.browsers += other.browsers;
         self.thinking += &other.thinking;
         self.visits_cut_short += other.visits_cut_short;
         self.query_calls += &other.query_calls;
@@ -176,6 +183,8 @@ impl AddAssign<&Self> for Calls {
         self.spare += other.spare;
         self.busy += &other.busy;
         self.connections += other.connections;
+        self.bytes_sent += other.bytes_sent;
+        self.bytes_received += other.bytes_received;
         add_counts(&mut self.failed_calls, &other.failed_calls);
         add_counts(&mut self.failed_requests, &other.failed_requests);
     }

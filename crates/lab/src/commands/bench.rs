@@ -64,7 +64,7 @@ pub struct Args {
     /// From idle to peak and then twice the peak: 10:0/0,10:to:50000/5000,60:50000/5000,60:100000/10000
     #[arg(long, value_name = "STAGE", value_delimiter = ',', conflicts_with_all = ["queries_per_s", "rows_per_s", "seconds", "hot_fund"])]
     stages: Vec<Stage>,
-    /// How long to offer the first load beforehand [default: 5, or with --history until it has written a fiftieth of --rows]
+    /// How long to offer the first load beforehand [default: 5, or longer until visits are steady and --history has written a fiftieth of --rows]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u64).range(..=Stage::SECONDS_MAX))]
     warm_up: Option<u64>,
     /// Decides every row, write and query, and when each is due [default: a new one]
@@ -127,7 +127,8 @@ struct Adversity {
     // This makes a fifth of the queries bring a new connection, as in a real crowd. It is off because it takes many
     // sockets, 2,349 at 1,000 queries a second, and so that runs compare with the earlier ones. Turn it on to judge
     // capacity or overload. See journal/2027-01-05-benchmark-donors-are-visitors.md.
-    /// Donors come and go, as among millions: each is a new phone, opens its own connections, and asks about five times
+    /// Donors come and go, as among millions. Each is a device that is new or has slept for days, opens its own connections,
+    /// and asks three to seven queries in turn. Four in five can do only what a browser can
     #[arg(long)]
     visits: bool,
     /// With --visits: the mean time from an answer to that donor's next query
@@ -137,9 +138,14 @@ struct Adversity {
     /// The load holds about QUERIES_PER_S / 5 x (4 x think + linger) sockets, and cuts visits short if it has too few
     #[arg(long, value_name = "MS", default_value_t = 3_000, requires = "visits", value_parser = value_parser!(u64).range(..=600_000))]
     linger: u64,
-    // This makes each visit cost every server a handshake. It is off because it takes a socket for each server, and so that
-    // runs compare with the earlier ones. Turn it on to judge a crowd of strangers. See journal/2027-01-09-four-surges.md.
-    /// With --visits: each donor first asks every server for changes of validators, as a phone does on its first visit in a day
+    // This multiplies the handshakes whenever answers are late, so a fault tests more. It is off because real donors do not
+    // behave so. Turn it on to test an overload. See journal/2027-01-10-real-visitors.md.
+    /// With --visits: a harsher crowd of native clients, in which a query that finds all donors waiting brings another donor
+    #[arg(long, requires = "visits")]
+    impatient: bool,
+    // This makes each visit cost every server a handshake. It is off because it takes a socket for each server. Turn it on to
+    // judge a crowd of strangers. See journal/2027-01-09-four-surges.md.
+    /// With --visits: each donor first asks every server for changes of validators, even an impatient one
     #[arg(long, requires = "visits")]
     surveys: bool,
     // This shows what hedges cost: in one run at the peak with three servers dead, no query failed without them. It is
@@ -290,6 +296,9 @@ impl Args {
         let first_rows_per_s =
             self.stages.first().map_or(rows_per_s, |first| if first.is_ramp { 0 } else { first.rows_per_s });
         let warming_seconds = history::warming_writes(scale).checked_div(first_rows_per_s).unwrap_or(0);
+        let Adversity { visits, think, linger, impatient, surveys, .. } = self.adversity;
+        let visits = visits.then_some(Visits { think_ms: think, linger_ms: linger, impatient, surveys });
+        let warming_seconds = warming_seconds.max(visits.map_or(0, |visits| visits.seconds_until_steady()));
         let warm_up = self.warm_up.unwrap_or(warming_seconds.clamp(WARM_UP_SECONDS, Stage::SECONDS_MAX));
         let schedule = match self.stages.is_empty() {
             true => Schedule::steady(warm_up, seconds, queries_per_s, rows_per_s),
@@ -301,8 +310,7 @@ impl Args {
             Some(Payments::ReadThenWrite) => Stress::HotFund(Way::ReadThenWrite),
             None => self.flood.map_or(Stress::None, Stress::Flood),
         };
-        let Adversity { phones, distance, visits, think, linger, surveys, no_hedging, ref liars, ref dead, bad_after } =
-            self.adversity;
+        let Adversity { phones, distance, no_hedging, ref liars, ref dead, bad_after, .. } = self.adversity;
         let (liars, dead, binary) = (liars.clone(), dead.clone(), troth_cli::lab::troth_binary()?);
         let Elsewhere { machine, machines, start_at, .. } = self.elsewhere;
         anyhow::ensure!(machine < machines, "--machine counts from 0, so it must be below --machines");
@@ -312,7 +320,7 @@ impl Args {
             bad_after_seconds: bad_after,
             phones,
             distance_ms: distance,
-            visits: visits.then_some(Visits { think_ms: think, linger_ms: linger, surveys }),
+            visits,
             without_hedging: no_hedging,
             checked_percent: self.lean,
             machine,

@@ -68,13 +68,17 @@ impl Proxy {
     }
 
     async fn respond(&self, method: Method, uri: &Uri, body: Bytes) -> Relayed<Response> {
+        let lie = *self.lie.lock();
+        let lie = lie.filter(|_| Instant::now() >= self.from);
+        if lie == Some(Lie::Silent) {
+            return future::pending().await;
+        }
         if method == Method::OPTIONS {
             return Ok(cors::preflight());
         }
         let path = uri.path();
         let truth = self.relay(method, uri.path_and_query().map_or(path, |target| target.as_str()), body.clone());
-        let lie = *self.lie.lock();
-        let Some(lie) = lie.filter(|_| Instant::now() >= self.from) else {
+        let Some(lie) = lie else {
             return Ok(truth.await?.into_response());
         };
         let (request, transaction) = match (path, Request::decode(&body), Submission::decode(&body)) {
@@ -105,7 +109,6 @@ impl Proxy {
     async fn deliver(lie: Lie, truth: impl Future<Output = Relayed>) -> Relayed<Response> {
         match lie {
             Lie::Refuse => Err((StatusCode::TOO_MANY_REQUESTS, BUSY.into())),
-            Lie::Silent => future::pending().await,
             Lie::Trickle => Ok(trickle(truth.await?)),
             Lie::Endless => Ok(endless()),
             Lie::Slow => {

@@ -20,7 +20,7 @@ pub enum Lie {
     SwallowWrites,
     /// Says that it is busy.
     Refuse,
-    /// Takes a request and never replies, as a machine that has lost power seems to.
+    /// Takes any request, on any path, and never replies, as a machine that has lost power seems to.
     Silent,
     /// Sends the true reply, ten bytes a second.
     Trickle,

@@ -101,7 +101,7 @@ fn answers_about_random_ids_are_right_and_each_row_has_its_cost() {
 /// Of 2,000 queries, about half are verified because they are to be compared with the plain database.
 #[test]
 fn a_lean_load_says_how_many_proofs_it_left_unread_and_gets_past_a_dead_server() {
-    let lean = report_losing(1, 500, "--rows-per-s 20 --lean --visits --tls --dead 1 --bad-after 2");
+    let lean = report_losing(1, 500, "--rows-per-s 20 --lean --visits --impatient --tls --dead 1 --bad-after 2");
     let figure = |value: &Value| value.as_u64().unwrap_or_else(|| panic!("{lean}"));
     let not_compared = figure(&lean["queries"]["count"]) - figure(&lean["compared"]);
     assert!(figure(&lean["compared"]) > 900 && figure(&lean["rerouted"]) > 0, "{lean}");
@@ -130,7 +130,7 @@ fn a_run_that_is_out_of_files_or_far_behind_reports_and_says_that_it_was_the_lim
     let dir = sandbox.dir().display();
     let usual = "--seed 1 --rows 4000 --rows-per-s 0 --warm-up 0 --format json";
     let cases = [
-        ("--visits --phones 2 --queries-per-s 50000 --seconds 1", "for want of a socket"),
+        ("--visits --impatient --phones 2 --queries-per-s 50000 --seconds 1", "for want of a socket"),
         ("--queries-per-s 50000 --seconds 1", "requests were not sent"),
     ];
     for (load, sign) in cases {
@@ -145,9 +145,11 @@ fn a_run_that_is_out_of_files_or_far_behind_reports_and_says_that_it_was_the_lim
 }
 
 #[test]
-fn visitors_connect_with_tls_once_each_and_ask_about_five_times() {
-    let report =
-        report_at(200, "--rows-per-s 20 --tls --visits --think 200 --linger 300 --no-hedging --liar 0=slow --phones 1");
+fn impatient_visitors_connect_with_tls_once_each_and_ask_about_five_times() {
+    let report = report_at(
+        200,
+        "--rows-per-s 20 --tls --visits --impatient --think 200 --linger 300 --no-hedging --liar 0=slow --phones 1",
+    );
     let number =
         |path: &str| report.pointer(path).and_then(Value::as_f64).unwrap_or_else(|| panic!("{path} in {report}"));
     let visits = number("/visits/count");
@@ -164,6 +166,28 @@ fn visitors_connect_with_tls_once_each_and_ask_about_five_times() {
     assert!(number("/each_server/3/header_age_ms/p50") > 0.0 && number("/phones/new/count") > 0.0, "{report}");
 }
 
+#[test]
+fn real_visitors_ask_in_turn_however_slow_the_servers_are_and_every_byte_is_counted() {
+    let report =
+        report_at(200, "--rows-per-s 20 --tls --visits --think 50 --linger 0 --no-hedging --liar 0=slow,1=slow");
+    let number =
+        |path: &str| report.pointer(path).and_then(Value::as_f64).unwrap_or_else(|| panic!("{path} in {report}"));
+    let visits = number("/visits/count");
+    assert!((130.0..190.0).contains(&visits) && (2.0..5.5).contains(&number("/visits/queries_each")), "{report}");
+    assert!((0.7..0.9).contains(&(number("/visits/browsers") / visits)), "{report}");
+    assert!(number("/query_calls/connections") >= 4.0 * visits, "each cross-checks: {report}");
+    // A browser's headers alone are over 400 bytes, and a certificate and a reading over 300.
+    assert!(number("/query_calls/bytes_sent_per_request") > 400.0, "{report}");
+    assert!(number("/query_calls/bytes_received_per_request") > 1000.0, "{report}");
+    assert!(number("/visits/network_json_bytes") > 1000.0 && number("/write_calls/bytes_sent_per_request") > 100.0);
+}
+
+#[test]
+fn a_silent_server_holds_up_every_cross_check() {
+    let report = report_at(50, "--rows-per-s 0 --visits --surveys --think 50 --liar 0=silent");
+    assert!(report["queries"]["connecting"]["wait_ms"]["p50"].as_f64() >= Some(1900.0), "{report}");
+}
+
 /// These visits would hold 600 sockets. The one server that is left must be able to use all that there are.
 #[test]
 fn visits_are_cut_short_before_any_query_lacks_a_socket() {
@@ -172,8 +196,7 @@ fn visits_are_cut_short_before_any_query_lacks_a_socket() {
     network.servers[1..].iter_mut().for_each(|server| server.url = "http://127.0.0.1:1".into());
     std::fs::write(sandbox.dir().join("one.json"), serde_json::to_vec(&network).unwrap()).unwrap();
     let dir = sandbox.dir().display();
-    let load =
-        "--seed 1 --rows 4000 --rows-per-s 0 --warm-up 0 --visits --linger 60000 --queries-per-s 500 --seconds 6";
+    let load = "--seed 1 --rows 4000 --rows-per-s 0 --warm-up 0 --visits --impatient --linger 60000 --queries-per-s 500 --seconds 6";
     let command = format!("bench --network {dir}/one.json --keys {dir}/keys {load} --format json");
     let mut run = Run::with_open_files(600, &command);
     let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
@@ -359,7 +382,7 @@ fn servers_build_their_own_genesis_and_a_liar_speaks_tls() {
     // Sixteen blocks of 1,250 rows.
     assert_eq!(serde_json::from_str::<Value>(&line).unwrap()["rows"], json!([[(15 << 16) + 1_249]]), "{line}");
 
-    let load = "--visits --queries-per-s 50 --rows-per-s 100 --warm-up 0 --seconds 2 --format json";
+    let load = "--visits --impatient --queries-per-s 50 --rows-per-s 100 --warm-up 0 --seconds 2 --format json";
     let mut run = Run::start(&format!("bench --network {dir}/slow.json --keys {dir}/keys --seed 1 {ledger} {load}"));
     let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
     let report: Value = serde_json::from_str(&line).unwrap();

@@ -154,6 +154,10 @@ fn figures(figures: &Figures) -> Vec<Line> {
     lines.extend(figures.visits.map(|VisitReport { count, queries_each, think_ms, .. }| {
         ("visits", format!("{} of {queries_each:.1} queries each; thinking {}", show::number(count), waits(&think_ms)))
     }));
+    lines.extend(figures.visits.filter(|visits| visits.browsers > 0).map(|visits| {
+        let [fetches, bytes] = [visits.browsers, visits.network_json_bytes].map(show::number);
+        ("network.json", format!("{fetches} browsers each fetch its {bytes} bytes with the app's page"))
+    }));
     lines.extend(figures.server_costs.as_ref().map(|costs| ("servers", self::costs(costs))));
     lines.extend(figures.per_row.map(|RowCosts { cpu_us, read_bytes, written_bytes }| {
         (
@@ -184,13 +188,16 @@ fn by_kind(label: &'static str, counts: &BTreeMap<String, u64>) -> Option<Line> 
     (!kinds.is_empty()).then(|| (label, kinds.join("; ")))
 }
 
-fn calls(CallReport { per_request, spare, busy, busy_after_ms, by_server, connections, .. }: &CallReport) -> String {
+fn calls(report: &CallReport) -> String {
+    let CallReport { per_request, spare, busy, busy_after_ms, by_server, connections, .. } = report;
+    let [sent, received] = [report.bytes_sent_per_request, report.bytes_received_per_request].map(show::number);
     let [least, most] = [by_server.iter().min(), by_server.iter().max()].map(|n| show::number(*n.unwrap_or(&0)));
     let after = if *busy > 0 { format!(", after {}", waits(busy_after_ms)) } else { String::new() };
     let (spare, busy) = (show::number(*spare), show::number(*busy));
     let connections = show::number(*connections);
     format!(
-        "{per_request:.3} for each, {least} to {most} a server; {connections} connections; {spare} hedges; {busy} refused as busy{after}"
+        "{per_request:.3} for each, {least} to {most} a server; {connections} connections; \
+         {sent} bytes sent and {received} received for each; {spare} hedges; {busy} refused as busy{after}"
     )
 }
 
