@@ -1,5 +1,6 @@
 //! `troth cluster`: founding a network, and running one on this machine.
 
+mod clone;
 mod export;
 mod exposure;
 pub mod load;
@@ -58,6 +59,8 @@ enum Command {
     Up(Up),
     /// Found a network for separate machines: from the parties' public keys, or for a trial with keys made here
     Init(Init),
+    /// Found a network with a new id and new keys from a backup's tables, their history included, as for staging
+    Clone(clone::Args),
     /// Write the folder of your own server, to run with `troth serve`: after checking a founding from public keys, or with
     /// --running for a network that has begun
     Join(parties::Join),
@@ -130,6 +133,8 @@ struct Contents {
     quotas: quotas::Quotas,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    source: clone::Source,
 }
 
 pub fn liar_help() -> String {
@@ -145,6 +150,7 @@ pub fn run(args: Args, start_liars: Option<StartLiars>) -> Result<ExitCode> {
     match args.command {
         Command::Up(args) => up(&args, start_liars, &interrupt),
         Command::Init(args) => init(args, &interrupt),
+        Command::Clone(args) => clone::run(args, &interrupt),
         Command::Join(args) => parties::join(args, &interrupt),
         Command::Check(args) => parties::check(args, &interrupt),
         Command::Export(args) => export::run(&args),
@@ -233,7 +239,8 @@ fn found(
     interrupt: &Interrupt,
 ) -> Result<Network> {
     let catalogue = contents.catalogue(Rules::NEWEST)?;
-    let (members, member_name) = (MEMBERS, MEMBER_NAME.into());
+    let members = contents.source.members()?.unwrap_or(MEMBERS);
+    let member_name = MEMBER_NAME.into();
     let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
     troth_server::found_with(dir, plan, extras, contents.first_rows(&catalogue, members.into(), interrupt)?)
 }
@@ -253,6 +260,9 @@ impl Contents {
 
     /// Also warns of what the schema leaves open.
     fn catalogue(&self, rules: &'static Rules) -> Result<Catalogue> {
+        if let Some(original) = self.source.original()? {
+            return Ok(original.catalogue().clone());
+        }
         let catalogue = catalogue(rules, &self.schema)?;
         let warnings = exposure::warnings(&catalogue);
         warnings.iter().for_each(|warning| show::note(&format!("Warning: {warning}")));
@@ -281,6 +291,7 @@ impl Contents {
         let sources = load::open(&self.load, &self.mapping, &self.options, catalogue)?;
         Ok(move |genesis: &mut StateBuilder| {
             genesis.add_quotas(|member| self.quotas.of(member, default))?;
+            self.source.copy_into(genesis, interrupt)?;
             let progress = load::progress_bar(&sources);
             load::pour_all(sources, genesis, &progress, interrupt)?;
             load::follow(genesis, &progress);

@@ -117,6 +117,12 @@ pub enum BackupError {
     Missing(PathBuf),
     #[error("another command is using the backup in {}; wait until that has ended", .0.display())]
     InUse(PathBuf),
+    #[error(
+        "the backup was taken while the job for `{0}` ran; update it once `troth job run` has ended, and clone that"
+    )]
+    UnfinishedJob(String),
+    #[error("the key {0} is or was a member's in the backup; a clone needs new keys, from `troth key new`")]
+    UsedKey(PublicKey),
     #[error("the backup is unfinished; run `troth backup take` on it again")]
     Unfinished,
     #[error("the backup is damaged: {0}. Take a new one in another folder")]

@@ -26,7 +26,7 @@ pub struct Join {
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// Join a network that is running. The server follows it until the members enact ADD SERVER for its key
-    #[arg(long, requires = "address", conflicts_with_all = ["parties", "schema", "load"])]
+    #[arg(long, requires = "address", conflicts_with_all = ["parties", "schema", "load", "clone_of"])]
     running: bool,
     /// With --running, where clients reach the server, on port 7400 unless given. Its peers reach it 50 ports above
     #[arg(long, value_name = "[https://]HOST[:PORT]", requires = "running")]
@@ -202,6 +202,7 @@ impl Contents {
         interrupt: &'a Interrupt,
     ) -> Result<impl FnOnce(&mut StateBuilder) -> Result<()>> {
         let Agreement { catalogue, members, .. } = parties.agreement();
+        self.source.original()?.map_or(Ok(()), |original| original.check_unused(members))?;
         self.first_rows(catalogue, members.len(), interrupt)
     }
 }

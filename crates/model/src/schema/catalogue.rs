@@ -144,6 +144,21 @@ impl Catalogue {
         Self { founding_widths: earlier.founding_widths.clone(), ..self }
     }
 
+    /// Returns this catalogue as the first of another network. Its views go on seeing only the columns that they saw here.
+    #[must_use]
+    pub fn refounded(self) -> Self {
+        let mut annotations = self.annotations.clone();
+        for view in &mut annotations.views {
+            for (table, width) in (0..).map(TableId).zip(widths(&self.tables)) {
+                let seen = self.width_seen_by(view, table);
+                if seen != 0 && seen != width {
+                    view.note_width(table, seen);
+                }
+            }
+        }
+        self.with_annotations(annotations)
+    }
+
     /// How many of the table's columns `view` can see, which are those that it had when the view was declared.
     pub fn width_seen_by(&self, view: &View, table: TableId) -> usize {
         // No proposal can declare a view, so each is as old as the network.

@@ -9,11 +9,13 @@
 //! The proof of a height is durable before its state is. So saving the state turns one whole backup into the next.
 
 mod folder;
+mod original;
 mod proof;
 mod read;
 mod restore;
 mod take;
 
+pub use original::Original;
 pub use read::check;
 pub(crate) use read::proves;
 pub use restore::restore;

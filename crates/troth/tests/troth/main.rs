@@ -14,6 +14,7 @@ mod candidates;
 mod chaos;
 #[cfg(target_os = "linux")]
 mod clocks;
+mod clones;
 mod committee_storms;
 mod current;
 mod damaged_logs;

@@ -8,7 +8,7 @@
 //! server counts as restored, until its operator says more.
 
 use std::{fs, path::Path, sync::Arc};
-use troth_database::{ProveError, StateBuilder, StoreError};
+use troth_database::{ProveError, State, StateBuilder, StoreError};
 use troth_model::{
     Catalogue, Condition, Header, Height, Moment, Network, Order, PublicKey, Query, Reply, Request, Rows, Scan,
     TableId, Versions, row,
@@ -180,7 +180,7 @@ fn rebuild(
     genesis.limit_memory(limits.memory_bytes);
     for scan in whole_tables(genesis.catalogue()) {
         let table = scan.table;
-        read_pages(&replica, height, scan, |page| restore(&mut genesis, table, page))?;
+        read_pages((replica.header(), replica.state()), height, scan, |page| restore(&mut genesis, table, page))?;
     }
     drop(replica);
     remove(&state_copy)?;
@@ -210,27 +210,26 @@ fn catalogue_at(
     let mut past = PastCatalogue::after(&first, &proofs, header.height);
     for scan in past.scans() {
         let table = scan.table;
-        read_pages(replica, header.height, scan, |page| {
+        read_pages((replica.header(), replica.state()), header.height, scan, |page| {
             page.rows.iter().try_for_each(|values| past.add(table, &row::cells(values)))
         })?;
     }
     past.finish()
 }
 
-/// Reads the rows of `scan` as of `height`.
-fn read_pages(
-    replica: &Replica,
+/// Reads the rows of `scan` as of `height`, and checks each page against the root in `header`.
+pub fn read_pages<E: From<Error>>(
+    (header, state): (&Header, &State),
     height: Height,
     mut scan: Scan,
-    mut take: impl FnMut(&Piece) -> Result<(), Error>,
-) -> Result<(), Error> {
-    let (header, state) = (replica.header(), replica.state());
+    mut take: impl FnMut(&Piece) -> Result<(), E>,
+) -> Result<(), E> {
     let (head, catalogue) = (Reply::head(header, &[]), state.catalogue());
     loop {
         let (query, mut reply) = (Query { as_of: Moment::Height(height), scans: vec![scan.clone()] }, Vec::new());
         state.prove(&Request::new(Height(0), catalogue.hash(), query), &head, &mut reply).map_err(|failure| {
             match failure {
-                ProveError::Store(failure) => failure.into(),
+                ProveError::Store(failure) => Error::from(failure),
                 other => Error::Failed(other.to_string()),
             }
         })?;
@@ -246,7 +245,7 @@ fn read_pages(
 }
 
 /// For each table, the scan of every version of every row.
-fn whole_tables(catalogue: &Catalogue) -> Vec<Scan> {
+pub fn whole_tables(catalogue: &Catalogue) -> Vec<Scan> {
     let whole = |(id, table)| {
         let rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
         Scan { versions: Versions::All, rows, ..Scan::new(id, Condition::TRUE) }

@@ -1,7 +1,7 @@
 //! What is left when a network starts again from copies or backups, or a validator from a part of its data.
 
 use crate::{
-    following::{COUNT, enact_when_ready, join, pay, replace, until_voting},
+    following::{COUNT, enact_when_ready, join, pay, until_voting},
     harness::{Site, until},
     mirrors::{said, status, wait_for_blocks},
     restores::{shell, until_ready},
@@ -45,23 +45,6 @@ fn a_restart_from_copies_keeps_the_writes_of_a_newcomer_that_is_down() {
     assert_eq!(read(&site, "net/server-10", COUNT)["rows"], json!([[1]]));
     let found = site.sql_with(&["--home", "new"], COUNT).expect("verified");
     assert_eq!(found["rows"], json!([[1]]), "O16: the network has gone on without an intact disk's row");
-}
-
-#[test]
-#[should_panic(expected = "G6:")]
-fn a_backup_restarts_a_network_whose_validators_have_left() {
-    let mut site = Site::openhand(4);
-    pay(&site, 1);
-    troth(&site, "backup take backup --network net/network.json");
-    for old in 0..2 {
-        replace(&mut site, old, 10 + old);
-        until_voting(&site, 10 + old);
-    }
-    site.kill([0, 1, 2, 3, 10, 11]);
-    shell(&site, "rm -r net/server-[01] net/server-10/data net/server-10/servers.json");
-    assert_eq!(read(&site, "backup", COUNT)["rows"], json!([[1]]));
-    let restored = site.run(&["backup", "restore", "--lose-later-writes", "backup", "net/server-10"]);
-    assert_eq!(restored.code, 0, "G6: {}", restored.stderr);
 }
 
 /// Its incarnation is later than the last vote in its `data`, and `voted`, which knew of it, is lost.
