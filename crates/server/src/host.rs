@@ -2,6 +2,7 @@
 
 pub mod blocking;
 pub mod capacity;
+pub mod control_group;
 pub mod diagnosis;
 pub mod file_headers;
 pub mod low_disk;

@@ -6,8 +6,8 @@ mod watchdog;
 
 pub use watchdog::Watchdog;
 
-use std::{path::Path, thread};
-use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+use std::{os::unix::process::parent_id, path::Path, process, thread};
+use sysinfo::System;
 use troth_database::MemoryBudget;
 use troth_trie::ReadBudget;
 
@@ -15,6 +15,7 @@ use crate::{
     Error,
     api::{CHEAP_PAGES, COLD_THREADS},
     folder::{DATA, EXECUTED},
+    host::control_group::MemoryLimit,
     membership::roster::Roster,
 };
 use troth_node::{CacheBytes, Limits, execution::give_back_at_once};
@@ -225,14 +226,9 @@ impl Allowed {
     fn find() -> Option<Self> {
         let mut system = System::new().ok()?;
         system.refresh_memory();
-        let mut limit_and_parent = |pid| {
-            system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, ProcessRefreshKind::nothing());
-            let process = system.process(pid)?;
-            let group = process.cgroup_limits().map_or((u64::MAX, 0), |limits| (limits.total_memory, limits.rss));
-            Some((group, process.parent()))
-        };
-        let ((group_bytes, group_held_bytes), parent) = limit_and_parent(Pid::from_u32(std::process::id()))?;
-        let is_group_shared = parent.and_then(limit_and_parent).is_some_and(|((bytes, _), _)| bytes == group_bytes);
+        let limit = |pid| MemoryLimit::of(pid).unwrap_or(MemoryLimit { bytes: u64::MAX, held_bytes: 0 });
+        let MemoryLimit { bytes: group_bytes, held_bytes: group_held_bytes } = limit(process::id());
+        let is_group_shared = parent_id() != 0 && limit(parent_id()).bytes == group_bytes;
         let (machine_bytes, machine_free_bytes) =
             (system.total_memory(), system.available_memory() + system.free_swap());
         Some(Self { machine_bytes, machine_free_bytes, group_bytes, group_held_bytes, is_group_shared })

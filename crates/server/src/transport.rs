@@ -11,6 +11,7 @@ pub mod head;
 pub mod metrics;
 pub mod problem;
 pub mod routing;
+mod socket_memory;
 pub mod stream;
 pub mod threads;
 pub mod tls;

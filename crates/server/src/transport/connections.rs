@@ -102,14 +102,14 @@ fn pass_listener(mut listener: Box<Listener>, threads: Arc<ServingThreads>, numb
             let (socket, address_prefix) =
                 listener.accept(&table.pending_connections, || scheduler.is_saturated()).await;
             let caller = Caller::new(scheduler, Source::of(address_prefix));
-            Connection {
-                threads: threads.clone(),
-                thread: thread.clone(),
-                address_prefix,
-                caller,
-                slot: table.admit(),
-            }
-            .spawn(Stream::new(socket), permit, threads.balancer.place(number, table.open()), true);
+            let slot = table.admit();
+            let stream = Stream::new(socket, slot.clone());
+            Connection { threads: threads.clone(), thread: thread.clone(), address_prefix, caller, slot }.spawn(
+                stream,
+                permit,
+                threads.balancer.place(number, table.open()),
+                true,
+            );
         }
         let next = threads.balancer.after(number);
         let batch = if listener.has_backlog() { PENDING_CONNECTIONS_PER_THREAD.min(2 * batch) } else { batch / 2 };
@@ -123,16 +123,25 @@ impl Connection {
         tokio::spawn(async move {
             let _hosted = Hosted::on_this_thread();
             let elsewhere = {
-                let serving = pin!(self.serve(&mut stream, placement, is_new));
+                let serving = pin!(async {
+                    let elsewhere = self.serve(&mut stream, placement, is_new).await.ok().flatten();
+                    if elsewhere.is_none() {
+                        stream.finish().await;
+                    }
+                    elsewhere
+                });
                 tokio::select! {
                     biased;
                     () = self.slot.ended() => None,
-                    served = self.caller.meter(serving) => served.ok().flatten(),
+                    elsewhere = self.caller.meter(serving) => elsewhere,
                 }
             };
             match elsewhere {
                 Some(placement) => self.move_to(placement, stream, permit),
-                None => drop((stream, permit)),
+                None => {
+                    stream.abandon().await;
+                    drop((stream, permit));
+                }
             }
         });
     }

@@ -6,22 +6,30 @@ use socket2::SockRef;
 use std::{
     io::{self, ErrorKind, Read, Write},
     pin::pin,
+    sync::Arc,
     task::Poll,
+    time::Duration,
 };
 use tokio::{
     io::{AsyncWriteExt, Interest},
     net::TcpStream,
     task::coop::consume_budget,
+    time::{sleep, sleep_until, timeout_at},
 };
 use troth_model::Nonce;
 
-use super::tls::{Acceptor, Session};
+use super::{
+    admission::{connection_table::Slot, policy::SOCKET_LOOK_DELAY},
+    socket_memory::SocketMemory,
+    tls::{Acceptor, Session},
+};
 
 const READ_BYTES: usize = 8 << 10;
 
 pub struct Stream {
     socket: TcpStream,
     session: Option<Box<Session>>,
+    memory: SocketMemory,
     /// Plaintext, of which the first `consumed` bytes have been used.
     received: Vec<u8>,
     consumed: usize,
@@ -33,26 +41,31 @@ pub struct Stream {
 pub struct Detached {
     socket: std::net::TcpStream,
     session: Option<Box<Session>>,
+    memory: SocketMemory,
 }
 
 impl Detached {
     /// This thread's runtime announces whatever has arrived meanwhile.
     pub fn attach(self) -> io::Result<Stream> {
-        Ok(Stream { session: self.session, ..Stream::new(TcpStream::from_std(self.socket)?) })
+        Ok(Stream::from_parts(TcpStream::from_std(self.socket)?, self.session, self.memory))
     }
 }
 
 impl Stream {
     /// `socket` must have just been accepted on this thread, so that the runtime has not yet looked at it.
-    pub fn new(socket: TcpStream) -> Self {
+    pub fn new(socket: TcpStream, slot: Arc<Slot>) -> Self {
+        Self::from_parts(socket, None, SocketMemory::new(slot))
+    }
+
+    fn from_parts(socket: TcpStream, session: Option<Box<Session>>, memory: SocketMemory) -> Self {
         // The runtime guesses that a new socket is readable.
         forget_readiness(&socket);
-        Self { socket, session: None, received: Vec::new(), consumed: 0, is_readable: false }
+        Self { socket, session, memory, received: Vec::new(), consumed: 0, is_readable: false }
     }
 
     pub fn detach(self) -> io::Result<Detached> {
         assert!(self.received().is_empty(), "a stream moves only between requests");
-        Ok(Detached { socket: self.socket.into_std()?, session: self.session })
+        Ok(Detached { socket: self.socket.into_std()?, session: self.session, memory: self.memory })
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -120,6 +133,7 @@ impl Stream {
             if let Err(error) = self.next_event().await {
                 return error;
             }
+            self.memory.note_growth(&self.socket);
         }
     }
 
@@ -148,7 +162,34 @@ impl Stream {
         if let Some(session) = &mut self.session {
             bytes = session.encrypt(&bytes)?;
         }
+        self.memory.note_growth(&self.socket);
         self.socket.write_all(&bytes).await
+    }
+
+    /// Waits until the client has taken the last reply. The kernel would keep that after the socket was closed, where
+    /// nothing counts it.
+    pub async fn finish(&mut self) {
+        if !self.memory.has_unsent(&self.socket) {
+            return;
+        }
+        let _ = self.socket.shutdown().await;
+        while self.memory.has_unsent(&self.socket)
+            && let Some(due) = self.memory.next_look()
+        {
+            sleep_until(due).await;
+            self.memory.look(&self.socket);
+        }
+    }
+
+    /// Has the kernel free the buffers of a client that does not read them, once the stream is dropped.
+    pub async fn abandon(&self) {
+        // A reply that has only just been sent gets the usual time to arrive.
+        if !self.memory.is_charged() && self.memory.has_unsent(&self.socket) {
+            sleep(2 * SOCKET_LOOK_DELAY).await;
+        }
+        if self.memory.has_unsent(&self.socket) {
+            let _ = SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
+        }
     }
 
     /// Reads from the socket once, and returns whether it had anything.
@@ -180,6 +221,11 @@ impl Stream {
 
     /// Takes the runtime's next announcement that bytes have arrived, or that the client has hung up.
     async fn next_event(&mut self) -> io::Result<()> {
+        while let Some(due) = self.memory.next_look()
+            && timeout_at(due, self.socket.readable()).await.is_err()
+        {
+            self.memory.look(&self.socket);
+        }
         if self.socket.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(ErrorKind::ConnectionAborted.into());
         }

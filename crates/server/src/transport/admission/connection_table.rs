@@ -86,6 +86,9 @@ pub struct Slot {
 
 struct State {
     lease: Lease,
+    /// The lease is for what the connection holds in the process, and for what its socket holds in the kernel.
+    own_bytes: usize,
+    socket_bytes: usize,
     /// What the current request holds while it waits for the server, apart from its reply.
     waiting_bytes: usize,
     /// Whether that is a write's receipt, or anything else that the server owes it.
@@ -134,6 +137,8 @@ impl ConnectionTable {
         let deadline = Instant::now() + IDLE_TIME_MAX;
         let state = State {
             lease,
+            own_bytes: IDLE_BYTES,
+            socket_bytes: 0,
             waiting_bytes: 0,
             waiting_for: WaitingFor::Server,
             reply_lease: None,
@@ -278,6 +283,16 @@ impl Slot {
         self.wait_for_client(IDLE_BYTES, WaitingFor::NextRequest, IDLE_TIME_MAX);
     }
 
+    /// The kernel holds so much in the socket's buffers, whatever the connection goes on to do.
+    pub fn note_socket_bytes(&self, bytes: usize) {
+        let state = &mut *self.state.lock();
+        state.socket_bytes = bytes;
+        // The pool of those that wait for their first turn counts connections, and not bytes.
+        if !state.lease.is_from(&self.table.waiting) {
+            state.lease.resize(state.own_bytes + bytes);
+        }
+    }
+
     pub fn message_lease(&self) -> Lease {
         self.table.allocation(self.state.lock().validator).messages.lease(&self.evicted)
     }
@@ -294,7 +309,8 @@ impl Slot {
         if !state.lease.is_from(connections) {
             state.lease = connections.lease(&self.evicted);
         }
-        state.lease.renew(bytes, waiting_for);
+        state.own_bytes = bytes;
+        state.lease.renew(bytes + state.socket_bytes, waiting_for);
     }
 }
 

@@ -120,6 +120,11 @@ pub const BACKLOG: i32 = 4096;
 /// What a connection takes between requests, as measured: 5.5 KiB with its TLS session, and 3.8 KiB in the kernel.
 pub const IDLE_BYTES: usize = 9_600;
 
+/// What a socket's buffers still hold this long after a reply is charged to its connection. Later looks wait twice as long
+/// each time, up to the second figure.
+pub const SOCKET_LOOK_DELAY: Duration = Duration::from_millis(100);
+pub const SOCKET_LOOK_DELAY_MAX: Duration = Duration::from_millis(1600);
+
 /// What the state of a waiting request takes, apart from its own bytes and those of its reply.
 pub const REQUEST_BYTES: usize = 8 << 10;
 

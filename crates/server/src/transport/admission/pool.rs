@@ -1,4 +1,4 @@
-//! A limited resource, such as connections or bytes, that evicts its slowest holder and never refuses a pending connection.
+//! A limited resource, such as connections or bytes, that evicts its slowest holder and never refuses a new one.
 //!
 //! A holder renews its lease whenever it makes progress. Once the pool is over its capacity, it closes the connection
 //! whose lease was renewed longest ago. To hold the pool, an attacker must therefore be quicker than its victims.
@@ -134,6 +134,21 @@ impl Lease {
         }
         let holder = Holder { amount, renewed_at: now, is_admitted: self.is_admitted, evicted: self.evicted.clone() };
         self.entry = Some(ledger.add(waiting_for, holder));
+    }
+
+    /// Holds `amount` in place of what it held, and evicts holders to make room, perhaps itself. That is no progress, so
+    /// the holder keeps its place among those to be evicted.
+    pub fn resize(&mut self, amount: usize) {
+        let Some((waiting_for, id)) = self.entry else { return };
+        let mut ledger = self.pool.ledger.lock();
+        let kind = &mut ledger.kinds[waiting_for as usize];
+        let Some(holder) = kind.holders.get_mut(id) else { return };
+        kind.total = kind.total + amount - std::mem::replace(&mut holder.amount, amount);
+        while ledger.total() > self.pool.capacity
+            && let Some(victim) = ledger.take_victim(&self.pool, 0, Instant::now())
+        {
+            victim.evicted.notify_one();
+        }
     }
 
     pub fn is_from(&self, pool: &Arc<Pool>) -> bool {

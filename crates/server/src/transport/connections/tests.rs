@@ -425,3 +425,44 @@ fn a_calm_crowd_is_gathered_on_one_thread_and_spread_again_when_it_is_busy() {
         threads_that_serve(&crowd[..20]) == 2
     }));
 }
+
+/// Returns how many of 40 clients that `stall` keep their connections, in a table with room for 40 idle ones and little more.
+#[cfg(target_os = "linux")]
+fn open_beside_full_sockets(stall: impl Fn(&TcpStream)) -> usize {
+    let server = Server::start(Limits { connection_bytes: 40 * IDLE_BYTES + 4 * ACTIVE_BYTES, ..Limits::default() });
+    let clients = Vec::from_iter((0..40).map(|_| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.set_recv_buffer_size(2048).unwrap();
+        socket.connect(&server.address.into()).unwrap();
+        let client = TcpStream::from(socket);
+        send(&client, "/");
+        assert!(gets_reply(&client));
+        client
+    }));
+    for client in &clients {
+        stall(client);
+        thread::sleep(Duration::from_millis(10));
+    }
+    thread::sleep(Duration::from_secs(2));
+    // The kernel lists a socket, closed or not, for as long as it has bytes to send.
+    let port = format!(":{:04X}", server.address.port());
+    let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let sockets = sockets.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    let full = sockets.filter(|fields| fields[1].ends_with(&port) && !fields[4].starts_with("00000000:")).count();
+    assert!(full <= server.table.open(), "{full} sockets hold replies, and the table counts {}", server.table.open());
+    server.table.open()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn replies_that_nobody_reads_are_charged_while_the_kernel_holds_them() {
+    let read = |client: &TcpStream| {
+        send(client, "/30000");
+        assert!(gets_reply(client));
+    };
+    assert_eq!(open_beside_full_sockets(read), 40);
+    let fitting = (40 * IDLE_BYTES + 4 * ACTIVE_BYTES) / (IDLE_BYTES + 25_000);
+    assert!((1..=fitting).contains(&open_beside_full_sockets(|client| send(client, "/30000"))));
+    let close = |mut client: &TcpStream| drop(client.write_all(b"GET /30000 HTTP/1.1\r\nconnection: close\r\n\r\n"));
+    assert!((1..=fitting).contains(&open_beside_full_sockets(close)));
+}

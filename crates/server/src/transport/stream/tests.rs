@@ -30,7 +30,9 @@ async fn connection(record_bytes: Option<usize>) -> ((TcpStream, TlsConnector), 
     config.max_fragment_size = record_bytes;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let stream = Stream::new(listener.accept().await.unwrap().0);
+    let slot =
+        crate::transport::admission::connection_table::ConnectionTable::new(&Default::default(), 1024, 1, 0).admit();
+    let stream = Stream::new(listener.accept().await.unwrap().0, slot);
     ((client, Arc::new(config).into()), (stream, acceptor))
 }
 

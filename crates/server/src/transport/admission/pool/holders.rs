@@ -42,6 +42,10 @@ impl<T> Holders<T> {
         self.entries.get(id.key).filter(|entry| entry.number == id.number).map(|entry| &entry.holder)
     }
 
+    pub fn get_mut(&mut self, id: HolderId) -> Option<&mut T> {
+        self.entries.get_mut(id.key).filter(|entry| entry.number == id.number).map(|entry| &mut entry.holder)
+    }
+
     pub fn oldest(&self) -> Option<HolderId> {
         self.oldest.map(|key| self.id(key))
     }
