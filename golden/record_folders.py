@@ -183,7 +183,7 @@ def found(cluster: Cluster) -> None:
         log.unlink()
     # With rare saves, a stop leaves blocks to replay even on a slow machine.
     for settings in Path("net").glob("server-*/settings.toml"):
-        settings.write_text(re.sub(r"save_interval_ms = \d+", "save_interval_ms = 60000", settings.read_text()))
+        settings.write_text(re.sub(r"(# )?save_interval_ms = \d+", "save_interval_ms = 60000", settings.read_text()))
     Path(f"net/mirror-{MIRROR}/settings.toml").write_text("timing.save_interval_ms = 60000\n")
     cluster.start(EVERYONE)
 

@@ -1,6 +1,7 @@
 //! A validator's settings, key and network, as its folder holds them.
 
 pub mod address;
+pub mod defaults;
 #[cfg(test)]
 mod reference;
 
@@ -123,7 +124,7 @@ impl Folder {
         let log = dir.join(LOG);
         fs::create_dir_all(&log).map_err(cannot("create", &log))?;
         let settings = toml::to_string_pretty(&self.settings).expect("settings are plain data");
-        create(&dir.join(SETTINGS), &settings, 0o644)?;
+        create(&dir.join(SETTINGS), &defaults::as_comments(&settings), 0o644)?;
         write_key(&dir.join(KEY), &self.key)?;
         write_network(dir, &self.network)
     }

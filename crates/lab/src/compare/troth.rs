@@ -65,9 +65,10 @@ fn fill(genesis: &mut StateBuilder, work: &Work, interrupt: &Interrupt) -> Resul
 
 fn set_cache(path: &Path) -> io::Result<()> {
     let mut settings: toml::Table = fs::read_to_string(path)?.parse().map_err(io::Error::other)?;
-    settings["limits"]["cache_bytes"] = (i64::from(CACHE_MIB) << 20).into();
+    let limits = settings["limits"].as_table_mut().expect("a new folder's settings have that table");
+    limits.insert("cache_bytes".into(), (i64::from(CACHE_MIB) << 20).into());
     // The same queries come again and again here, and the others must work each out anew.
-    settings["limits"]["shared_proof_bytes"] = 0.into();
+    limits.insert("shared_proof_bytes".into(), 0.into());
     fs::write(path, settings.to_string())
 }
 

@@ -58,6 +58,7 @@ fn run_until(dir: &Path, stop: Pin<&mut dyn Future<Output = ()>>) -> Result<(), 
     let (id, servers) = (process.network.id, servers_here(&process.settings.peers));
     process.settings.limits = memory::fit_folder(dir, process.settings.limits, servers, &process.roster)?;
     let _watchdog = memory::Watchdog::start(&process.roster)?;
+    crate::settings::defaults::report_repeated(dir);
     let (voted, mut acceptor) = (&OnceCell::new(), None);
     let Settings { metrics_listen, timing, limits, .. } = process.settings;
     keep_running(dir, id, limits.memory_bytes, servers, metrics_listen, |phones, threads, trouble, attempts| {

@@ -179,7 +179,7 @@ fn a_server_answers_refuses_stops_and_carries_on() {
     });
 
     let settings = fixture.server().join("settings.toml");
-    let patient = fs::read_to_string(&settings).unwrap().replace("floor_wait_ms = 500", "floor_wait_ms = 60000");
+    let patient = fs::read_to_string(&settings).unwrap().replace("# floor_wait_ms = 500", "floor_wait_ms = 60000");
     fs::write(settings, patient).unwrap();
     fixture.while_running(|| {
         assert_eq!(fixture.fate(&payment), receipt);
@@ -213,10 +213,10 @@ fn a_port_in_use_is_named() {
 fn a_bad_file_is_named_with_its_fault() {
     let fixture = Fixture::new();
     for (file, good, bad, fault) in [
-        ("settings.toml", "block_interval_ms", "block_intreval_ms", "unknown field `block_intreval_ms`"),
+        ("settings.toml", "# block_interval_ms", "block_intreval_ms", "unknown field `block_intreval_ms`"),
         ("settings.toml", "[limits]", "[limits", "line"),
-        ("settings.toml", "leader_timeout_ms = 750", "leader_timeout_ms = 9000", "round_timeout_ms must be greater"),
-        ("settings.toml", "block_bytes = ", "block_bytes = 9", "block_bytes must be at most"),
+        ("settings.toml", "# leader_timeout_ms = 750", "leader_timeout_ms = 9000", "round_timeout_ms must be greater"),
+        ("settings.toml", "# block_bytes = ", "block_bytes = 9", "block_bytes must be at most"),
         ("settings.toml", "peers = [", "peers = [\"nowhere\",", "`nowhere` is not an address"),
         ("settings.toml", "peers = [", "peers = [\"elsewhere:1\",", "`peers` has 2 addresses"),
         ("key", "\n", "f", "64 hex digits"),

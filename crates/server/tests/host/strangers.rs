@@ -45,7 +45,7 @@ fn is_closed(stream: &TcpStream) -> bool {
 
 #[test]
 fn a_full_table_evicts_the_longest_idle_connection_and_never_the_newcomer() {
-    let fixture = Fixture::with_limits(&[("connections = 65536", "connections = 8")]);
+    let fixture = Fixture::with_limits(&[("# connections = 65536", "connections = 8")]);
     fixture.while_running(|| {
         let mut idle = Vec::new();
         for _ in 0..20 {
@@ -60,7 +60,7 @@ fn a_full_table_evicts_the_longest_idle_connection_and_never_the_newcomer() {
 
 #[test]
 fn room_is_charged_as_bytes_arrive_and_is_taken_from_whoever_stalls() {
-    let fixture = Fixture::with_limits(&[("large_message_bytes = 268435456", "large_message_bytes = 200000")]);
+    let fixture = Fixture::with_limits(&[("# large_message_bytes = 268435456", "large_message_bytes = 200000")]);
     fixture.while_running(|| {
         let empty = [190_000; 5].map(|bytes| fixture.promise_a_body(bytes));
         assert_eq!(fixture.problem("POST /v1/query", &[0; 190_000]), "400 malformed");
@@ -81,7 +81,7 @@ fn room_is_charged_as_bytes_arrive_and_is_taken_from_whoever_stalls() {
 
 #[test]
 fn many_connections_hold_no_long_heads_and_no_uncharged_bodies_of_middling_size() {
-    let fixture = Fixture::with_limits(&[("large_message_bytes = 268435456", "large_message_bytes = 200000")]);
+    let fixture = Fixture::with_limits(&[("# large_message_bytes = 268435456", "large_message_bytes = 200000")]);
     fixture.while_running(|| {
         let long_head = format!("GET /v1/status HTTP/1.1\r\nx: {}\r\n\r\n", "a".repeat(20_000));
         assert_ne!(status_after(&fixture.connect(), long_head.as_bytes()), Some(200));

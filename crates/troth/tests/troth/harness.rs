@@ -222,7 +222,8 @@ impl Site {
     pub fn set(&self, server: usize, setting: &str, value: u64) {
         let file = format!("net/server-{server}/settings.toml");
         let settings = self.read(&file);
-        let old = settings.lines().find(|line| line.starts_with(&format!("{setting} = "))).unwrap();
+        let old =
+            settings.lines().find(|line| line.trim_start_matches("# ").starts_with(&format!("{setting} = "))).unwrap();
         self.write(&file, settings.replace(old, &format!("{setting} = {value}")));
     }
 

@@ -67,9 +67,7 @@ fn a_backed_up_members_writes_end_as_busy_even_through_mirrors_while_anothers_co
     let (mut site, runtime) = (Site::openhand(4), Runtime::new().unwrap());
     site.kill(0..4);
     for server in 0..4 {
-        let file = format!("net/server-{server}/settings.toml");
-        let settings = site.read(&file).replace("member_work = 600000", "member_work = 50");
-        site.write(&file, settings);
+        site.set(server, "member_work", 50);
         site.serve(server);
     }
     site.mirror(4, &[]);

@@ -10,17 +10,10 @@ use rustix::process::Signal;
 use std::{thread, time::Duration};
 use troth_cli::cluster::local;
 
-fn set(site: &Site, server: usize, name: &str, value: u64) {
-    let path = format!("net/server-{server}/settings.toml");
-    let settings = site.read(&path);
-    let line = settings.lines().find(|line| line.starts_with(name)).unwrap();
-    site.write(&path, settings.replace(line, &format!("{name} = {value}")));
-}
-
 fn restart_the_others(site: &mut Site, block_interval_ms: u64) {
     site.kill(1..4);
     for server in 1..4 {
-        set(site, server, "block_interval_ms", block_interval_ms);
+        site.set(server, "block_interval_ms", block_interval_ms);
         site.serve(server);
     }
 }
@@ -30,8 +23,8 @@ fn long_absence() -> Site {
     let mut site = site();
     write_some(&site, 1);
     site.kill([0]);
-    set(&site, 0, "shortcut_gain_ms", 0);
-    set(&site, 0, "unsaved_bytes", 1);
+    site.set(0, "shortcut_gain_ms", 0);
+    site.set(0, "unsaved_bytes", 1);
     restart_the_others(&mut site, 1);
     let height = |site: &Site| site.sql("SELECT 1 FROM funds").expect("verified")["height"].as_u64().unwrap();
     let first = height(&site);
@@ -67,7 +60,7 @@ fn the_snapshot_is_given_up_if_the_chain_stops_for_want_of_this_server() {
 
     // The rest of the replay need not be slow.
     site.kill([0]);
-    set(&site, 0, "unsaved_bytes", 1 << 27);
+    site.set(0, "unsaved_bytes", 1 << 27);
     site.serve_aloud(0);
     assert_eq!(from_server_0(&site, EVERYTHING), site.rows(EVERYTHING));
     write_some(&site, 3);
