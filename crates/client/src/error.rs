@@ -242,10 +242,6 @@ impl Fault {
 
     /// A [`Self::refusal`] whose body had a `backlog`. One that cannot be read is dropped.
     pub fn refusal_with_backlog(status: u16, detail: &str, proof_in_hex: &str) -> Self {
-        // That is how a server of release 0.1.0 refuses another version.
-        if detail == "malformed message: it is not in format 1" {
-            return Rejection::OtherVersion(OtherVersion(1)).into();
-        }
         let proof = Some(proof_in_hex).filter(|hex| hex.len() <= 2 * BACKLOG_PROOF_BYTES_MAX);
         Self::Refused {
             status,

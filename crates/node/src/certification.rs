@@ -40,7 +40,7 @@ pub enum HeaderMessage {
     Certificate(Vec<u8>),
     /// Some validator lags, as the sender sees it, so it will refuse a leader that goes on ordering over its part of the work.
     Warning,
-    /// The sender's mempool is congested, so back-pressure would make writes fail. Earlier releases ignore this.
+    /// The sender's mempool is congested, so back-pressure would make writes fail.
     Congested,
 }
 

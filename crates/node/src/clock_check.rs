@@ -53,7 +53,7 @@ enum Message {
         wall_time: Timestamp,
         count: Option<Count>,
     },
-    /// How long the sender's disk takes to sync. Release 0.2.0 ignores this, and sends none.
+    /// How long the sender's disk takes to sync.
     SyncTime {
         ms: u32,
     },

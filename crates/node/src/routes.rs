@@ -16,8 +16,7 @@ pub(crate) const TICKS_PER_SECOND: u32 = 4;
 pub(crate) const TICK: Duration = Duration::from_millis(1000 / TICKS_PER_SECOND as u64);
 /// A link that has been silent for this long is missing, and a notice that has not been repeated for this long is void.
 const SILENT_TICKS_MAX: u64 = 2 * TICKS_PER_SECOND as u64;
-/// Notices share a channel with clock probes, none of which begins with this byte. Release 0.1.0 ignores them there, but
-/// would disconnect at a message on a channel that it does not know. It sends no notice, so it is never sent an envelope.
+/// Notices share a channel with clock probes, none of which begins with this byte.
 const NOTICE_TAG: u8 = u8::MAX;
 
 /// Peers go by their numbers in the committee.

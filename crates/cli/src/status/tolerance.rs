@@ -4,16 +4,15 @@
 
 use std::collections::BTreeMap;
 
-/// The validators that are ready, and the links that each lacks. It is `None` for a release that cannot use or be a relay.
-pub type Ready = BTreeMap<u16, Option<Vec<u16>>>;
+/// The validators that are ready, and the links that each lacks.
+pub type Ready = BTreeMap<u16, Vec<u16>>;
 
 /// Holds whichever validators fail, and may be too low if many links are missing. `None` means that there is no quorum now.
 pub fn failures_tolerated(ready: &Ready, quorum: usize) -> Option<usize> {
     let spare = ready.len().checked_sub(quorum)?;
-    let lacks = |server, peer| ready[&server].as_ref().is_some_and(|missing| missing.contains(&peer));
+    let lacks = |server, peer| ready[&server].contains(&peer);
     let is_linked = |a, b| !lacks(a, b) && !lacks(b, a);
-    let is_hop = |a, b| is_linked(a, b) && ready[&a].is_some() && ready[&b].is_some();
-    let relays = |[a, b]: [u16; 2]| ready.keys().filter(|&&relay| is_hop(a, relay) && is_hop(relay, b)).count();
+    let relays = |[a, b]: [u16; 2]| ready.keys().filter(|&&relay| is_linked(a, relay) && is_linked(relay, b)).count();
     let pairs = ready.keys().flat_map(|&a| ready.range(..a).map(move |(&b, _)| [a, b]));
     let missing = Vec::from_iter(pairs.filter(|&[a, b]| !is_linked(a, b)).map(|pair| (pair, relays(pair))));
     (0..=spare).rfind(|&failures| {
@@ -45,14 +44,12 @@ pub fn describe(failures_tolerated: Option<usize>) -> String {
 
 #[test]
 fn a_missing_link_counts_once_failures_could_leave_it_without_a_relay() {
-    // Sites A and B have no route. A dash is a validator that is down, and an O runs a release that cannot relay.
+    // Sites A and B have no route. A dash is a validator that is down.
     let cases = [
         ("CCCC", Some(1)),
         ("CCC-", Some(0)),
         ("CC--", None),
         ("ABCC", Some(1)),
-        ("ABCO", Some(0)),
-        ("ABO-", None),
         ("ABBC", Some(0)),
         ("AABB", None),
         ("ABCABCABCABC", Some(3)),
@@ -61,12 +58,11 @@ fn a_missing_link_counts_once_failures_could_leave_it_without_a_relay() {
     ];
     for (sites, expected) in cases {
         let seats = || (0..).zip(sites.chars());
-        let all_in = |site| Some(Vec::from_iter(seats().filter(|seat| seat.1 == site).map(|seat| seat.0)));
+        let all_in = |site| Vec::from_iter(seats().filter(|seat| seat.1 == site).map(|seat| seat.0));
         let ready = seats().filter_map(|(server, site)| match site {
             'A' => Some((server, all_in('B'))),
             'B' => Some((server, all_in('A'))),
-            'C' => Some((server, Some(Vec::new()))),
-            'O' => Some((server, None)),
+            'C' => Some((server, Vec::new())),
             _ => None,
         });
         let quorum = sites.len() - (sites.len() - 1) / 3;

@@ -116,22 +116,21 @@ pub struct Arriving {
 pub struct ServerStatus {
     #[serde(flatten)]
     pub versions: ServerVersions,
-    /// Releases up to 0.2.0 do not say.
     #[serde(default)]
     pub network: Option<troth_model::Hash>,
     /// Its number in the committee, if it is a validator.
     #[serde(default)]
     pub server: Option<u16>,
-    /// Its public key. A mirror has none, and earlier releases do not say.
+    /// Its public key. A mirror has none.
     #[serde(default)]
     pub key: Option<troth_model::PublicKey>,
     pub ready: bool,
     /// How far ahead its clock is, if it knows that to be wrong.
     #[serde(default)]
     pub clock_error_ms: Option<i64>,
-    /// The validators to which it has no link. Release 0.1.0 does not say, and cannot route around such a link.
+    /// The validators to which it has no link.
     #[serde(default)]
-    pub missing_links: Option<Vec<u16>>,
+    pub missing_links: Vec<u16>,
     #[serde(default)]
     pub restore: Option<Restore>,
     /// Whether neither it nor the chain has advanced for some time of that wait.

@@ -7,19 +7,11 @@ pub const WIRE_VERSION_HEADER: &str = "troth-wire-version";
 
 /// The fields of a server's status that every release keeps.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(default = "ServerVersions::first_release")]
 pub struct ServerVersions {
     #[serde(deserialize_with = "short_and_printable")]
     pub version: String,
     pub wire_version: u8,
     pub peer_version: u8,
-}
-
-impl ServerVersions {
-    /// Only the first release has a status without versions.
-    fn first_release() -> Self {
-        Self { version: "0.1.0".into(), wire_version: 1, peer_version: 1 }
-    }
 }
 
 /// The text is a stranger's, and goes to terminals, logs and spreadsheets, where a leading sign would start a formula.

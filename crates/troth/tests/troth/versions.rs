@@ -134,9 +134,9 @@ fn status_shows_each_servers_version() {
     let site = Site::openhand(1);
     let own = env!("CARGO_PKG_VERSION");
     assert_eq!(site.run(&["--version"]).stdout.trim(), format!("troth {own}"));
-    let first_release = server_with_status(json!({ "ready": true, "height": 5 }));
+    let older = server_with_status(json!({ "ready": true, "version": "0.1.0", "wire_version": 1, "peer_version": 1 }));
     let unreadable = server_with_status(json!({ "ready": "very", "wire_version": NEWER }));
-    let mixed = with_servers(&site, [url(&site, 0), first_release, server_with_status(newer_status()), unreadable]);
+    let mixed = with_servers(&site, [url(&site, 0), older, server_with_status(newer_status()), unreadable]);
     site.write("mixed.json", serde_json::to_string(&mixed).unwrap());
 
     let printed = site.run(&["status", "--network", "mixed.json", "--format", "json"]).lines().remove(0);
@@ -155,8 +155,10 @@ fn status_shows_each_servers_version() {
 async fn a_hostile_status_is_made_inert_or_refused() {
     let site = Site::openhand(1);
     let version = format!("\r-+9\n\u{1b}[\u{202e}\",={}", "9".repeat(1000));
-    let statuses =
-        [json!({ "ready": true, "version": version }), json!({ "ready": true, "padding": vec![0; 100_000] })];
+    let statuses = [
+        json!({ "ready": true, "version": version, "wire_version": 2, "peer_version": 2 }),
+        json!({ "ready": true, "padding": vec![0; 100_000] }),
+    ];
     let servers = Servers::new(&with_servers(&site, statuses.map(server_with_status))).unwrap();
     assert_eq!(servers.status(0).await.unwrap().versions.version, "9".repeat(40));
     assert_eq!(servers.status(1).await.unwrap_err(), Fault::Endless);

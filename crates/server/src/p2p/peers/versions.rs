@@ -13,13 +13,9 @@ use troth_model::{Genesis, PEER_VERSION, PROGRAM_VERSION, WIRE_VERSION};
 pub const PATIENCE: Duration = Duration::from_secs(5);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(25);
 
-/// The namespace of a handshake. The first version adds nothing to the network's.
+/// The namespace of a handshake.
 pub(super) fn namespace(founding: &Genesis, peer_version: u8) -> Vec<u8> {
-    let mut namespace = founding.namespace();
-    if peer_version > 1 {
-        namespace.extend(format!("/peers/{peer_version}").bytes());
-    }
-    namespace
+    [founding.namespace(), format!("/peers/{peer_version}").into()].concat()
 }
 
 /// Logs the peers that claim another version, whenever this validator `is_stuck`. Nothing else depends on their claims.
@@ -49,7 +45,7 @@ pub async fn report(peers: Servers, is_stuck: impl Fn() -> bool) -> ! {
 }
 
 #[test]
-fn only_the_first_peer_version_shakes_hands_as_the_first_release_does() {
+fn each_peer_version_shakes_hands_in_a_namespace_of_its_own() {
     use troth_model::{Committee, Hash, Timestamp};
     let founding = Genesis {
         time: Timestamp(0),
@@ -57,7 +53,6 @@ fn only_the_first_peer_version_shakes_hands_as_the_first_release_does() {
         catalogue: Hash::default(),
         tries: Hash::default(),
     };
-    assert_eq!(namespace(&founding, 1), founding.namespace());
-    assert_ne!(namespace(&founding, 2), namespace(&founding, 1));
+    assert_eq!(namespace(&founding, 2), [&founding.namespace()[..], b"/peers/2"].concat());
     assert_ne!(namespace(&founding, 2), namespace(&founding, 3));
 }
