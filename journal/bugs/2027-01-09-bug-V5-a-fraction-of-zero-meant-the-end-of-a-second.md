@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # V5: `AS OF '...:10.000Z'` meant the end of that second
@@ -20,3 +20,5 @@ state: partly fixed
 
 A second look found no way round that: the two arrive as the same value, and each reading is wrong for one of them. Marking a warrant's time would help only in JavaScript, and not through a driver. A warrant's height names its state exactly.
 `answers: known_issues::as_of_a_typed_time_without_a_fraction` is expected to fail.
+
+**The second fix.** The SDKs give a warrant on a whole second as one microsecond later, which `AS OF` reads as just that millisecond. [The decision](../2027-01-10-a-warrants-time-is-never-a-whole-second.md) has the options. The expected failure asked that every typed whole second be exact, which would break `AS OF` a receipt's time. `answers: history::as_of_the_typed_time_of_a_warrant` and `warrant.test.ts` replace it.

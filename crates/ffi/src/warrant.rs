@@ -45,7 +45,7 @@ impl From<troth_client::Warrant> for Warrant {
             as_of: warrant.as_of.0,
             height: header.height.0,
             header: warrant.header.hash().to_string(),
-            time: UNIX_EPOCH + Duration::from_millis(header.time.0),
+            time: UNIX_EPOCH + Duration::from_micros(header.time.exact_micros()),
             age: warrant.age,
             age_proven: warrant.age_proven,
             signers: warrant.header.signers().iter().map(|&server| server as u32).collect(),

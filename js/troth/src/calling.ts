@@ -1,4 +1,5 @@
 import { fromCore } from "./error.js";
+import { makeTimeExact, warrantIn } from "./warrant.js";
 
 let lastHandle = 0;
 
@@ -24,7 +25,9 @@ export async function callUnless<T>(
   });
   signal?.addEventListener("abort", cancel);
   try {
-    return await intoCore(cancelled);
+    const result = await intoCore(cancelled);
+    makeTimeExact(warrantIn(result));
+    return result;
   } catch (thrown) {
     signal?.throwIfAborted();
     throw fromCore(thrown);

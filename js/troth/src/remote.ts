@@ -3,7 +3,7 @@
 import type { Engine } from "./engine.js";
 import { TrothError } from "./error.js";
 import { type Reply, stopwatch, type ToWorker } from "./messages.js";
-import type { Warrant } from "./types.js";
+import { warrantIn } from "./warrant.js";
 
 export class Remote {
   readonly #worker: Worker;
@@ -71,11 +71,10 @@ export class Remote {
     if ("thrown" in reply) throw reply.thrown;
 
     // An answer goes on ageing while a busy or frozen page has yet to take it from the worker.
-    const value = reply.value as { warrant?: Warrant; outcome?: { warrant?: Warrant } } | undefined;
-    const warrant = value?.warrant ?? value?.outcome?.warrant;
+    const warrant = warrantIn(reply.value);
     const { steadyMs, wallMs } = elapsed();
     if (warrant) warrant.ageMs += Math.ceil(Math.max(steadyMs - reply.took.steadyMs, wallMs - reply.took.wallMs, 0));
-    return value;
+    return reply.value;
   }
 
   #post(message: ToWorker) {

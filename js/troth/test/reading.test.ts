@@ -239,7 +239,7 @@ test("the proof of an answer that is sorted in several rounds verifies on a 64-b
 });
 
 test("an answer that has passed its limit of age on its way from the worker is not handed over", async () => {
-  const step = { columns: [], rows: { count: 0 }, warrant: { ageMs: 6000 }, maxAgeMs: 2000 };
+  const step = { columns: [], rows: { count: 0 }, warrant: { time: new Date(), ageMs: 6000 }, maxAgeMs: 2000 };
   const engine = { start: async () => step } as unknown as Engine;
   await expect(whole(engine, ownSql`SELECT 1`, {})).rejects.toMatchObject({ kind: "timeout" });
 });

@@ -35,6 +35,12 @@ pub const POSTGRES_EPOCH: i64 = 946_684_800;
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
+    /// A block's date as programs are given it, in unix microseconds. It is never a whole second, since `AS OF` takes one of those
+    /// for its end, and would include the later blocks of that second.
+    pub fn exact_micros(self) -> u64 {
+        self.0.saturating_mul(1000).saturating_add(u64::from(self.0.is_multiple_of(1000)))
+    }
+
     #[must_use]
     pub fn after(self, wait: Duration) -> Self {
         Self(self.0.saturating_add(wait.as_millis().try_into().unwrap_or(u64::MAX)))

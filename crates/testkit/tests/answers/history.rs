@@ -71,3 +71,15 @@ fn a_pinned_answer_shows_its_height_unless_it_names_another() {
         assert_eq!((answer.as_of(), shown(&answer.take_rows()).as_str()), (Some(Height(height)), budget));
     }
 }
+
+#[test]
+fn as_of_the_typed_time_of_a_warrant_means_just_its_block_even_on_a_whole_second() {
+    use troth_model::{Datum, Moment, Timestamp, time};
+    let test_chain = TestChain::new("CREATE TABLE t (id INT PRIMARY KEY)");
+    for date in [1_800_000_000_000, 1_800_000_000_001, 1_800_000_000_999].map(Timestamp) {
+        let given = Datum::time(time::from_micros(date.exact_micros() as i64)).unwrap();
+        let command = troth_sql::parse("SELECT id FROM t AS OF $1", &[given], test_chain.catalogue());
+        let Ok(troth_sql::Command::Select(plan)) = command else { panic!("{command:?}") };
+        assert_eq!(plan.as_of, Moment::Time(date));
+    }
+}

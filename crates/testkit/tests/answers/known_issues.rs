@@ -1,8 +1,8 @@
 //! Open bugs of `docs/known-issues.md`, as expected failures.
 
 use crate::{calendar, commit, shown};
-use troth_model::{Catalogue, Datum, Ending, Moment, Rules, Timestamp};
-use troth_sql::{Command, Schema};
+use troth_model::{Catalogue, Ending, Rules};
+use troth_sql::Schema;
 use troth_testkit::TestChain;
 
 fn under_rules_2(text: &str) -> Catalogue {
@@ -16,15 +16,6 @@ fn under_rules_2(text: &str) -> Catalogue {
 fn a_check_of_rules_2_takes_a_time_beyond_the_calendar_for_what_it_is() {
     let mut chain = TestChain::with_catalogue(under_rules_2(calendar::CHECKED));
     assert_ne!(chain.write(0, "INSERT INTO t VALUES ('9998-12-02')"), Ending::Committed, "W6: the date was clamped");
-}
-
-#[test]
-#[should_panic(expected = "V5:")]
-fn as_of_a_typed_time_without_a_fraction_means_that_millisecond() {
-    let catalogue = under_rules_2("CREATE TABLE t (id INT PRIMARY KEY)");
-    let command = troth_sql::parse("SELECT id FROM t AS OF $1", &[Datum::Time(1_800_000_000)], &catalogue);
-    let Ok(Command::Select(plan)) = command else { panic!("{command:?}") };
-    assert_eq!(plan.as_of, Moment::Time(Timestamp(1_800_000_000_000)), "V5: it means the end of the second");
 }
 
 #[test]
