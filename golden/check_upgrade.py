@@ -19,6 +19,7 @@ WAYS = ["term", "kill", "rolling", "backup"]
 PATIENCE_S = 90
 ROLLING_GAP_S = 4
 WRITERS = 3
+APPROVALS = 27
 SCHEMA = "CREATE TABLE notes (id BIGINT PRIMARY KEY); CREATE TABLE big (id BIGINT PRIMARY KEY, n BIGINT);"
 # Updating all of these is over the limit on work, so the replay must reject that again.
 BIG_ROWS = 12_000
@@ -60,8 +61,10 @@ class Network:
             check=False,
         )
 
-    def sql(self, program: Path, text: str, *options: str, home: str = "home") -> subprocess.CompletedProcess[str]:
-        return self.run(program, "sql", "--home", home, "--key", self.key, "--format", "csv", "-c", text, *options)
+    def sql(
+        self, program: Path, text: str, *options: str, home: str = "home", output: str = "csv"
+    ) -> subprocess.CompletedProcess[str]:
+        return self.run(program, "sql", "--home", home, "--key", self.key, "--format", output, "-c", text, *options)
 
     def start(self, program: Path, n: int) -> None:
         with open(self.folder / f"log-{n}", "a") as log:
@@ -131,8 +134,33 @@ def check_upgraded(network: Network, old: Path, new: Path) -> None:
     assert network.run(new, "verify", "old.answer").returncode == 0, "the old saved answer does not verify"
     if network.run(old, "--version").stdout.split()[1] == "0.1.0":
         check_refusals(network, old, new)
-    else:
+    elif network.sql(new, "SELECT rules FROM troth_epochs").stdout.split()[1:] == ["2"]:
+        # Troth 0.2.1 reports the same version as 0.2.0, but founds its networks under later rules.
         check_doubt(network, old)
+    else:
+        check_vote(network, old, new)
+
+
+def check_vote(network: Network, old: Path, new: Path) -> None:
+    """The old client works until the members vote for new rules. Then it and the old server must ask for an update."""
+    network.sql(old, "INSERT INTO notes VALUES (-1)", home="stale").check_returncode()
+    announced = "SELECT coalesce(max(rules), 0) FROM troth_servers WHERE rules > (SELECT max(rules) FROM troth_epochs)"
+    until("a server announces new rules", lambda: network.sql(new, announced).stdout.split()[-1] != "0")
+    rules = network.sql(new, announced).stdout.split()[-1]
+    proposed = network.sql(new, f"PROPOSE 'Upgrade' AS $$ SET RULES {rules} $$", output="json")
+    proposal = json.loads(proposed.stdout)["proposal"]
+    for key in sorted((network.folder / "net/keys").iterdir())[:APPROVALS]:
+        network.run(new, "sql", "--home=home", f"--key={key}", "-c", f"APPROVE '{proposal}'").check_returncode()
+    until("the rules are enacted", lambda: network.sql(new, f"ENACT '{proposal}'").returncode == 0)
+    network.sql(new, "INSERT INTO notes VALUES (-2)").check_returncode()
+    assert network.run(new, "verify", "old.answer").returncode == 0, "the old saved answer no longer verifies"
+
+    old_client = network.sql(old, "SELECT count(*) FROM notes", "--timeout", "3", home="stale")
+    assert old_client.returncode != 0 and not old_client.stdout, "an old client was answered"
+    assert "update" in old_client.stderr, old_client.stderr
+    network.stop(range(1), signal.SIGTERM)
+    old_server = network.run(old, "serve", "net/server-0")
+    assert old_server.returncode == 1 and "update Troth" in old_server.stderr, old_server.stderr
 
 
 def check_doubt(network: Network, old: Path) -> None:
