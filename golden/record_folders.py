@@ -464,21 +464,21 @@ def set_back_clocks() -> None:
     os.environ.update(LD_PRELOAD=library, FAKETIME="-3y", FAKETIME_DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def main(description: str, recorder: Callable[[Cluster, Path], None]) -> None:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("binary", type=Path, help="the released troth")
-    parser.add_argument("output", type=Path, help="a new folder, such as golden/v4/folders")
+    parser.add_argument("output", type=Path, help="the folder of its archives, such as golden/v4/folders")
     parser.add_argument("--port", type=int, default=7700, help="the first of 100 free ports")
     args = parser.parse_args()
     cluster = Cluster(args.binary.resolve(), args.port)
     output = args.output.resolve()
-    output.mkdir(parents=True)
+    output.mkdir(parents=True, exist_ok=True)
     set_back_clocks()
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
         os.environ["XDG_STATE_HOME"] = f"{scratch}/operator"
         try:
-            record(cluster, output)
+            recorder(cluster, output)
         except AssertionError:
             subprocess.run(["tail", *Path().glob("log-*")], check=False)
             raise
@@ -487,4 +487,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(__doc__, record)

@@ -1,14 +1,11 @@
 #!/usr/bin/env python3
 """Has a released `troth` finish some imports and leave others unfinished, and archives the files. See README.md."""
 
-import argparse
-import os
 import signal
 import subprocess
-import tempfile
 from pathlib import Path
 
-from record_folders import KEY, NETWORK, VALIDATORS, Cluster, archive, set_aside, set_back_clocks, wait_until
+from record_folders import KEY, NETWORK, VALIDATORS, Cluster, archive, main, set_aside, wait_until
 
 # Each table's key, and the rule of its mapping that fills it.
 KEYS = {
@@ -102,22 +99,5 @@ def record(cluster: Cluster, output: Path) -> None:
     archive(set_aside("imports", *files), {"port": cluster.port}, output)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binary", type=Path, help="the released troth")
-    parser.add_argument("output", type=Path, help="the folder of that release's archives")
-    parser.add_argument("--port", type=int, default=7700, help="the first of 100 free ports")
-    args = parser.parse_args()
-    cluster, output = Cluster(args.binary.resolve(), args.port), args.output.resolve()
-    set_back_clocks()
-    with tempfile.TemporaryDirectory() as scratch:
-        os.chdir(scratch)
-        os.environ["XDG_STATE_HOME"] = f"{scratch}/operator"
-        try:
-            record(cluster, output)
-        finally:
-            cluster.stop(signal.SIGKILL, cluster.processes)
-
-
 if __name__ == "__main__":
-    main()
+    main(__doc__, record)

@@ -1,28 +1,14 @@
 // Random statements and changes of the schema. All tables draw their columns from one short list, so a new column often
 // has a name that a view or a query already uses for another. Values are few, so rows often conflict.
 
-import { createHash } from "node:crypto";
-
-export const SCHEMA = `
-  CREATE TYPE flow AS ENUM ('gift', 'payment');
-  CREATE TABLE funds (id BIGINT PRIMARY KEY, charity BIGINT NOT NULL DEFAULT 1, region TEXT, budget BIGINT,
-    CONSTRAINT one_region UNIQUE (region));
-  CREATE TABLE gifts (id BIGINT PRIMARY KEY, charity BIGINT NOT NULL DEFAULT 1, donor TEXT, kind flow, fund BIGINT,
-    amount BIGINT, CONSTRAINT one_donor UNIQUE (donor));
-  CREATE VIEW whole AS SELECT * FROM gifts;
-  CREATE VIEW natural_pairs AS SELECT * FROM funds NATURAL JOIN gifts;
-  CREATE VIEW by_region AS
-    SELECT region, sum(amount) AS total FROM funds JOIN gifts ON fund = funds.id GROUP BY region;
-  CREATE VIEW covered AS SELECT sum(amount) AS total FROM gifts
-    WHERE EXISTS (SELECT 1 FROM funds WHERE amount > 0 AND donor <> '' AND kind IS NOT NULL);
-  CREATE VIEW stacked AS SELECT count(*) AS total FROM whole NATURAL JOIN funds;`;
+import { Random } from "./random.js";
 
 /** Troth lets a label pass for text in LIKE, and this has PostgreSQL do the same. */
 export const LIKE_ON_LABELS = `
   CREATE FUNCTION is_like(flow, text) RETURNS boolean RETURN $1::text LIKE $2;
   CREATE OPERATOR ~~ (LEFTARG = flow, RIGHTARG = text, FUNCTION = is_like);`;
 
-const VIEWS = ["whole", "natural_pairs", "by_region", "covered", "stacked"];
+export const VIEWS = ["whole", "natural_pairs", "by_region", "covered", "stacked"];
 const TYPES = {
   region: "TEXT",
   donor: "TEXT",
@@ -46,36 +32,22 @@ export interface Change {
   note(): void;
 }
 
-export class Workload {
+export class Workload extends Random {
   readonly tables = new Map<string, Column[]>([
     ["funds", ["region", "budget"]],
     ["gifts", ["donor", "kind", "fund", "amount"]],
   ]);
+  /** It is false while the network still runs the rules of the last release. */
+  hasNewestRules = true;
   readonly #labels = ["gift", "payment"];
   /** The changes that drop a constraint or an index. */
   readonly #drops = new Set<Change>();
   #names = 0;
-  readonly #seed: number;
-  #draws = 0;
 
   constructor(seed: number) {
-    this.#seed = seed;
+    super(seed);
     this.#mayDrop("ALTER TABLE funds DROP CONSTRAINT one_region");
     this.#mayDrop("ALTER TABLE gifts DROP CONSTRAINT one_donor");
-  }
-
-  /** A random number from 0 to `end - 1`. */
-  below(end: number): number {
-    return (
-      createHash("sha256")
-        .update(`${this.#seed} ${this.#draws++}`)
-        .digest()
-        .readUInt32LE() % end
-    );
-  }
-
-  pick<T>(choices: readonly T[]): T {
-    return choices[this.below(choices.length)] as T;
   }
 
   query(): string {
@@ -94,6 +66,17 @@ export class Workload {
     ]);
   }
 
+  /** A query of one table or view. `from` is what stands for that relation, such as an earlier state of it. */
+  queryOfOne(): { relation: string; text(from: string): string } {
+    const table = this.#table();
+    const [column, condition] = [this.#column(table), this.#condition(table)];
+    return this.pick([
+      { relation: this.pick(VIEWS), text: (from) => `SELECT * FROM ${from} r` },
+      { relation: table, text: (from) => `SELECT * FROM ${from} r WHERE ${condition}` },
+      { relation: table, text: (from) => `SELECT ${column}, count(*) FROM ${from} r GROUP BY 1` },
+    ]);
+  }
+
   /** A query that can be watched. */
   filter(): string {
     const table = this.#table();
@@ -104,7 +87,7 @@ export class Workload {
     const table = this.#table();
     const column = this.#column(table);
     const value = AMOUNTS.includes(column) ? `${table}.${column} + 1` : this.#value(column);
-    const insert = this.#insert(table);
+    const insert = this.insert(table);
     const target = this.pick(["id", "id", this.#column(table)]);
     const write = this.pick([
       insert,
@@ -116,6 +99,16 @@ export class Workload {
       `DELETE FROM ${table} WHERE ${this.#condition(table)}`,
     ]);
     return write + this.pick(["", "", " RETURNING *", ` RETURNING id, ${column}::text`]);
+  }
+
+  /** A write that changes rows, unless a constraint forbids it. */
+  certainWrite(): string {
+    const [table, column] = this.pick([
+      ["funds", "budget"],
+      ["gifts", "amount"],
+    ]);
+    const upsert = `ON CONFLICT (id) DO UPDATE SET ${column} = ${table}.${column} + 1`;
+    return `INSERT INTO ${table} (id, ${column}) VALUES (${this.below(IDS)}, ${this.below(6)}) ${upsert}`;
   }
 
   change(): Change {
@@ -188,7 +181,7 @@ export class Workload {
     this.#drops.add(change);
   }
 
-  #insert(table: string): string {
+  insert(table = this.#table()): string {
     // A statement that leaves out the newest columns is valid for a client that has not heard of them.
     const all = this.tables.get(table) ?? [];
     const columns = all.slice(0, this.pick([all.length, 1 + this.below(all.length)]));

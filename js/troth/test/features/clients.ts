@@ -5,8 +5,8 @@ import { once } from "node:events";
 import { mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { connect, importKey, memoryStorage, type Outcome, sql, TrothError } from "troth";
-import { startTroth, TROTH, troth } from "../../../testing/troth.js";
+import { connect, importKey, memoryStorage, type Options, type Outcome, sql, TrothError } from "troth";
+import { run, startTroth, TROTH } from "../../../testing/troth.js";
 import { open, type Result, type Rows, runOn } from "./postgres.js";
 
 export interface Difference {
@@ -38,8 +38,8 @@ export const FRONT_ENDS: Record<string, (net: string) => Promise<Client>> = {
 export const asText = (rows: object[]): Rows =>
   rows.map((row) => Object.values(row).map((value) => (value === null ? null : String(value))));
 
-export const newPhone = (net: string) =>
-  connect(readFileSync(join(net, "network.json"), "utf8"), { storage: memoryStorage(), timeoutMs: 55_000 });
+export const newPhone = (net: string, options: Options = {}) =>
+  connect(readFileSync(join(net, "network.json"), "utf8"), { storage: memoryStorage(), timeoutMs: 55_000, ...options });
 
 export const keyOf = (net: string, member: number) =>
   importKey(readFileSync(join(net, `keys/charity-${member}.key`), "utf8"));
@@ -51,19 +51,19 @@ export function newHome(net: string) {
 }
 
 /** Runs the command, whose lines of JSON `next` returns. */
-function converse(args: string[]) {
-  const child = spawn(TROTH, [...args, "--format", "json"]);
+function converse(program: string, args: string[]) {
+  const child = spawn(program, [...args, "--format", "json"]);
   const ended = once(child, "close");
   const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
   const next = async () => JSON.parse((await lines.next()).value ?? "null");
   return { child, ended, next };
 }
 
-async function command(net: string): Promise<Client> {
+export async function command(net: string, program = TROTH): Promise<Client> {
   const { reading, writing } = newHome(net);
   return {
     async run(statements, beforeCommit) {
-      const { child, ended, next } = converse(["sql", ...writing]);
+      const { child, ended, next } = converse(program, ["sql", ...writing]);
       const say = (statement: string) => {
         child.stdin.write(`${statement};\n`);
         return next();
@@ -83,9 +83,9 @@ async function command(net: string): Promise<Client> {
       if (["invalid", "refused", "rejected", "aborted"].includes(failure.status)) return { error: failure.reason };
       throw new Error(JSON.stringify(failure));
     },
-    save: (query, file) => troth("sql", ...reading, "--save", file, "-c", query),
+    save: (query, file) => run(program, ["sql", ...reading, "--save", file, "-c", query]),
     async watch(query) {
-      const { child, ended, next } = converse(["watch", ...reading, "-c", query]);
+      const { child, ended, next } = converse(program, ["watch", ...reading, "-c", query]);
       await new Promise((resolve, reject) => {
         createInterface(child.stderr).on("line", (line) => line.includes("Watching") && resolve(line));
         ended.then(() => reject(new Error(`troth watch has refused ${query}`)));
@@ -108,7 +108,7 @@ async function proxy(net: string, queryMode: string): Promise<Client> {
   };
 }
 
-async function fromPackage(net: string): Promise<Client> {
+export async function fromPackage(net: string): Promise<Client> {
   const [phone, key] = await Promise.all([newPhone(net), keyOf(net, 1)]);
   const failure = (outcome: Outcome) => {
     if (outcome.status === "aborted" || outcome.status === "rejected") return { error: outcome.reason };

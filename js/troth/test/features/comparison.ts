@@ -1,33 +1,35 @@
 // Runs one seed's workload on a network and on PostgreSQL, and lists where they disagree.
+//
+// A client may rightly be given an answer that is a few seconds old. So each step first waits until every running server has
+// all confirmed writes, and only one step runs at a time. PostgreSQL then holds the one right answer.
 
 import { join } from "node:path";
 import { isDeepStrictEqual } from "node:util";
 import type pg from "pg";
-import { type Sql, sql } from "troth";
+import { type Phone, sql } from "troth";
 import { vi } from "vitest";
 import { troth } from "../../../testing/troth.js";
-import {
-  asText,
-  type Client,
-  type Difference,
-  FRONT_ENDS,
-  keyOf,
-  newHome,
-  newPhone,
-  type Subscriber,
-} from "./clients.js";
+import { asText, type Client, type Difference, FRONT_ENDS, newPhone, type Subscriber } from "./clients.js";
+import type { Cluster } from "./cluster.js";
+import { changeSchema } from "./governance.js";
 import { type Result, type Rows, rowsOf, runOn } from "./postgres.js";
-import type { Workload } from "./workload.js";
+import { VIEWS, type Workload } from "./workload.js";
 
-const QUORUM = 27;
 const CLIENTS_MAX = 12;
 const SUBSCRIBERS_MAX = 8;
 
 interface Known {
   frontEnd: string;
   client: Client;
-  /** How often the schema had changed when this client was last used. */
+  /** How often the schema or the epoch had changed when this client was last used. */
   changesSeen: number;
+  isBusy?: boolean;
+}
+
+/** The rows of each table and view at one height, as JSON. */
+interface Snapshot {
+  height: number;
+  relations: Map<string, string>;
 }
 
 export class Comparison {
@@ -38,19 +40,26 @@ export class Comparison {
   readonly #clients: Known[] = [];
   readonly #saved: { query: string; file: string; rows: Rows }[] = [];
   readonly #watched: { query: string; subscriber: Subscriber; rows: Rows; expected: Difference[] }[] = [];
+  readonly #snapshots: Snapshot[] = [];
   /** Once the two hold different tables, later steps say nothing. */
   #hasDiverged = false;
 
   constructor(
-    private readonly net: string,
+    private readonly cluster: Cluster,
     private readonly postgres: pg.Client,
-    private readonly workload: Workload,
+    readonly workload: Workload,
     private readonly frontEnds: string[],
   ) {}
 
-  async run(steps: number) {
+  get net() {
+    return this.cluster.net;
+  }
+
+  /** Runs `body`, which takes the steps, and then checks the saved answers and the subscriptions. */
+  async run(body: () => Promise<void>) {
     try {
-      for (let step = 0; step < steps && !this.#hasDiverged; step++) await this.#step();
+      await this.#afterWrite();
+      await body();
       await this.#verifySaved();
       if (!this.#hasDiverged) await this.#readSubscriptions();
     } catch (error) {
@@ -61,22 +70,24 @@ export class Comparison {
     }
   }
 
-  #step() {
+  async step() {
+    if (this.#hasDiverged) return;
     const { workload } = this;
     const kind = workload.below(20);
-    if (kind < 3) return this.#changeSchema();
-    if (kind < 4) return this.#writeAcrossChange();
+    if (kind < 3) return this.changeSchema();
+    if (kind < 4) return this.writeAcross(workload.write(), () => this.changeSchema());
     if (kind < 11) return this.#query();
-    if (kind < 17) return this.#write([workload.write()]);
+    if (kind < 17) return this.write([workload.write()]);
     const either = () => (workload.below(2) ? workload.write() : workload.query());
-    return this.#write([either(), workload.write(), either()], async () => {});
+    return this.write([either(), workload.write(), either()], { beforeCommit: async () => {} });
   }
 
   /** A new client, one that has missed a change of the schema, or one that is current. */
-  async #client(statements: string[]): Promise<Client> {
+  async #client(statements: string[]): Promise<Known> {
+    await this.cluster.settle();
     const frontEnd = this.workload.pick(this.frontEnds);
     const isCurrent = ({ changesSeen }: Known) => changesSeen === this.counts.changes;
-    const own = this.#clients.filter((known) => known.frontEnd === frontEnd);
+    const own = this.#clients.filter((known) => known.frontEnd === frontEnd && !known.isBusy);
     let known = this.workload.pick([undefined, own.find((each) => !isCurrent(each)), own.find(isCurrent)]);
     const age = known ? (isCurrent(known) ? "current" : "idle") : "new";
     this.counts[age]++;
@@ -85,16 +96,31 @@ export class Comparison {
       const client = await FRONT_ENDS[frontEnd]?.(this.net);
       if (!client) throw new Error(`there is no front end called ${frontEnd}`);
       known = { frontEnd, client, changesSeen: 0 };
-      if (this.#clients.push(known) > CLIENTS_MAX) await this.#clients.shift()?.client.close?.();
+      if (this.#clients.push(known) > CLIENTS_MAX) {
+        const oldest = this.#clients.findIndex(({ isBusy }) => !isBusy);
+        await this.#clients.splice(oldest, 1)[0]?.client.close?.();
+      }
     }
     known.changesSeen = this.counts.changes;
-    return known.client;
+    return known;
+  }
+
+  /** Returns `own` once it can be compared, and otherwise draws a client. */
+  async #clientOr(own: Client | undefined, statements: string[]): Promise<Client> {
+    if (!own) return (await this.#client(statements)).client;
+    this.log.push(`its own client: ${statements.join("; ")}`);
+    await this.cluster.settle();
+    return own;
   }
 
   async #query() {
-    const use = this.workload.pick(["run", "run", "save", "watch"]);
-    const query = use === "watch" ? this.workload.filter() : this.workload.query();
-    const [client, expected] = [await this.#client([query]), await runOn(this.postgres, [query])];
+    const use = this.workload.pick(["run", "run", "save", "watch"] as const);
+    await this.query(use === "watch" ? this.workload.filter() : this.workload.query(), use);
+  }
+
+  /** A client that cannot save or watch the query just runs it. */
+  async query(query: string, use: "run" | "save" | "watch", own?: Client) {
+    const [client, expected] = [await this.#clientOr(own, [query]), await runOn(this.postgres, [query])];
     const rows = "answers" in expected && expected.answers[0];
     if (rows && use === "save" && client.save) {
       const file = `${this.net}-answer-${this.#saved.length}`;
@@ -111,32 +137,54 @@ export class Comparison {
     }
   }
 
-  async #write(statements: string[], beforeCommit?: () => Promise<void>) {
-    const result = await (await this.#client(statements)).run(statements, beforeCommit);
+  /** Asks about an earlier height, when the table may have lacked some of its columns, labels and indexes. */
+  async queryThePast() {
+    const { height, relations } = this.workload.pick(this.#snapshots);
+    const { relation, text } = this.workload.queryOfOne();
+    const query = text(`${relation} FOR SYSTEM_TIME AS OF HEIGHT ${height}`);
+    const past = `jsonb_populate_recordset(NULL::${relation}, $$${relations.get(relation) ?? "[]"}$$)`;
+    const { client } = await this.#client([query]);
+    this.#compareResults(await client.run([query]), await runOn(this.postgres, [text(past)]));
+  }
+
+  async write(statements: string[], { own, beforeCommit }: { own?: Client; beforeCommit?: () => Promise<void> } = {}) {
+    const result = await (await this.#clientOr(own, statements)).run(statements, beforeCommit);
     this.#compareResults(result, await runOn(this.postgres, statements, beforeCommit));
     await this.#afterWrite(result);
   }
 
-  /** The transaction may fail. If it commits, it must have done what it would do under the new schema. */
-  async #writeAcrossChange() {
-    const statements = [this.workload.write()];
-    const result = await (await this.#client(statements)).run(statements, () => this.#changeSchema());
+  /** The transaction may fail. If it commits, it must have done what it would do after `interruption`. */
+  async writeAcross(statement: string, interruption: () => Promise<void>) {
+    const statements = [statement];
+    const known = await this.#client(statements);
+    known.isBusy = true;
+    const result = await known.client.run(statements, interruption);
+    known.isBusy = false;
     this.log.push(`COMMIT of ${statements}`);
     if ("answers" in result) {
-      this.#compare(`${this.log.at(-1)} succeeds`, true, "answers" in (await runOn(this.postgres, statements)));
+      this.compare(`${this.log.at(-1)} succeeds`, true, "answers" in (await runOn(this.postgres, statements)));
     }
     await this.#afterWrite(result);
   }
 
-  async #afterWrite(result: Result) {
-    if ("answers" in result) this.counts.commits++;
-    const phone = await newPhone(this.net);
+  async compareTables(phone: Phone) {
     for (const table of this.workload.tables.keys()) {
       const query = `SELECT * FROM ${table} ORDER BY id`;
       const rows = asText((await phone.query(sql.raw(query))).rows);
-      const isSame = this.#compare(`${table} after ${this.log.at(-1)}`, rows, await rowsOf(this.postgres, query));
+      const isSame = this.compare(`${table} after ${this.log.at(-1)}`, rows, await rowsOf(this.postgres, query));
       this.#hasDiverged ||= !isSame;
     }
+  }
+
+  async #afterWrite(result?: Result) {
+    if (result && "answers" in result) this.counts.commits++;
+    const snapshot: Snapshot = { height: await this.cluster.settle(), relations: new Map() };
+    await this.compareTables(await newPhone(this.net));
+    for (const relation of [...this.workload.tables.keys(), ...VIEWS]) {
+      const [row] = await rowsOf(this.postgres, `SELECT coalesce(jsonb_agg(r), '[]') FROM ${relation} r`);
+      snapshot.relations.set(relation, `${row}`);
+    }
+    this.#snapshots.push(snapshot);
     for (const watched of this.#watched) {
       const [before, after] = [watched.rows, await rowsOf(this.postgres, watched.query)];
       const [added, removed] = [without(after, before), without(before, after)];
@@ -145,11 +193,14 @@ export class Comparison {
     }
   }
 
-  async #changeSchema() {
+  /** `proposer` must know today's schema. Without one, a new client proposes the change. */
+  async changeSchema(proposer?: Phone) {
+    if (!proposer) await this.cluster.settle();
     const change = this.workload.change();
     const expected = await runOn(this.postgres, [change.postgres ?? change.troth]);
     this.log.push(`${change.troth}${"error" in expected ? `, which fails: ${expected.error}` : ""}`);
-    const isSame = this.#compare(`${this.log.at(-1)}`, await enact(this.net, change.troth), "answers" in expected);
+    const hasChanged = await changeSchema(this.net, proposer ?? (await newPhone(this.net)), change.troth);
+    const isSame = this.compare(`${this.log.at(-1)}`, hasChanged, "answers" in expected);
     this.#hasDiverged ||= !isSame;
     if ("error" in expected) return;
     change.note();
@@ -160,7 +211,7 @@ export class Comparison {
     for (const { query, file, rows } of this.#saved) {
       const options = ["--network", join(this.net, "network.json"), "--format", "json", "--expect", query];
       const shown = asText(JSON.parse(await troth("verify", file, ...options)).rows);
-      this.#compare(`the saved answer to ${query}`, sorted(shown), sorted(rows));
+      this.compare(`the saved answer to ${query}`, sorted(shown), sorted(rows));
       this.counts.saved++;
     }
   }
@@ -172,7 +223,7 @@ export class Comparison {
       for (const difference of expected) {
         const next = subscriber.next();
         const heard = await vi.waitFor(() => next, { timeout: 60_000 });
-        if (!this.#compare(`a change to ${query}`, both(heard), both(difference))) break;
+        if (!this.compare(`a change to ${query}`, both(heard), both(difference))) break;
         this.counts.differences++;
       }
     }
@@ -182,33 +233,14 @@ export class Comparison {
   #compareResults(result: Result, expected: Result) {
     if ("error" in result && "error" in expected) return;
     const plain = (each: Result) => ("error" in each ? each : each.answers.map(sorted));
-    this.#compare(`${this.log.at(-1)}`, plain(result), plain(expected));
+    this.compare(`${this.log.at(-1)}`, plain(result), plain(expected));
   }
 
-  #compare(what: string, found: unknown, expected: unknown): boolean {
+  compare(what: string, found: unknown, expected: unknown): boolean {
     if (isDeepStrictEqual(found, expected)) return true;
-    this.disagreements.push(`${what}\n  Troth: ${JSON.stringify(found)}\n  PostgreSQL: ${JSON.stringify(expected)}`);
+    this.disagreements.push(`${what}\n  Troth: ${JSON.stringify(found)}\n  Expected: ${JSON.stringify(expected)}`);
     return false;
   }
-}
-
-/** Passes a proposal, and runs its jobs. Returns whether the change has taken effect. */
-async function enact(net: string, change: string): Promise<boolean> {
-  const phone = await newPhone(net);
-  const write = async (member: number, statement: Sql) => phone.write(await keyOf(net, member), statement);
-  const proposed = await write(0, sql.raw(`PROPOSE 'A change' AS $$ ${change} $$`)).catch((error) => {
-    if (error.kind !== "invalid") throw error;
-  });
-  if (proposed?.status !== "committed") return false;
-  const id = proposed.proposal ?? "";
-  await Promise.all(Array.from({ length: QUORUM }, (_, member) => write(member, sql`APPROVE ${id}`)));
-  const jobs = async (status: string) =>
-    (await phone.query(sql`SELECT status FROM troth_jobs WHERE status = ${status}`)).rows.length;
-  const failedBefore = await jobs("failed");
-  if ((await write(0, sql`ENACT ${id}`)).status !== "committed") return false;
-  // The command exits with an error if a job fails.
-  while ((await jobs("pending")) > 0) await troth("job", "run", ...newHome(net).writing).catch(() => {});
-  return (await jobs("failed")) === failedBefore;
 }
 
 const sorted = (rows: Rows) => rows.map((row) => row.map((value) => value ?? "NULL").join(" ")).sort();

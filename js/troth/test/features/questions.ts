@@ -1,0 +1,23 @@
+// What clients do between and during events. The statements themselves come from workload.ts.
+
+import { command } from "./clients.js";
+import type { Question } from "./scenario.js";
+
+export const QUESTIONS: Question[] = [
+  // A query, a saved answer, a subscription, a write, a transaction or a change of the schema, through any front end.
+  { weight: 8, ask: ({ comparison }) => comparison.step() },
+  { weight: 3, ask: ({ comparison }) => comparison.queryThePast() },
+  // Many of the writes in those steps fail or change nothing, so these keep the rows moving.
+  { weight: 2, ask: ({ comparison }) => comparison.write([comparison.workload.certainWrite()]) },
+  {
+    // The last release's clients keep working until the vote for new rules, and their saved answers for good.
+    weight: 2,
+    isPossible: ({ release, comparison }) => release !== undefined && !comparison.workload.hasNewestRules,
+    async ask({ comparison, cluster, release }) {
+      const own = await command(cluster.net, release);
+      const { relation, text } = comparison.workload.queryOfOne();
+      await comparison.write([comparison.workload.insert()], { own });
+      await comparison.query(text(relation), "save", own);
+    },
+  },
+];
