@@ -28,3 +28,9 @@ The first version reset only sockets that a look had already charged. Its test t
 
 `sysinfo` reads neither `memory.high` nor a group without the controller, so the server reads the files itself, and `procfs-core` parses the mounts.
 The watchdog treats `memory.high` like `memory.max`. A validator that stalls at every allocation is worse for its peers than one that stops and says why.
+
+## What was tested
+
+Debian's Linux 6.1 ran under QEMU with only cgroup v2 mounted. A server refused to start under a `memory.high` of 600 MB, under a slice's limit with no controller in its unit, and under `scripts/capped`, and ran with no limit.
+The scripts' groups got their memory, quota and weight there, and were removed. Containers' mounts and the reading of `sock` were tested only with mock files.
+The charge for buffers was tested on real sockets under v1. No flood, and neither `scripts/overload` nor the reference run, has run under v2.
