@@ -39,7 +39,15 @@ test.for(SEEDS)("features meet, seed %i", { timeout: 900_000 }, async (seed) => 
   console.log(`Seed ${seed}: ${played.length} events, ${traffic.confirmed.length} writes, ${JSON.stringify(counts)}`);
   const release = TROTH_RELEASE ? `TROTH_RELEASE=${TROTH_RELEASE} ` : "";
   const replay = `Replay it in js/troth with: ${release}TROTH_SEED=${seed} npx vitest run features.test`;
-  const report = [...log, "They disagree on:", ...disagreements, `The folders and logs are in ${cluster.dir}`, replay];
+  const lastWords = cluster.servers.map((server) => `${server}: ${server.said().trim().split("\n").at(-1)}`);
+  const report = [
+    ...log,
+    ...lastWords,
+    "They disagree on:",
+    ...disagreements,
+    `The folders and logs are in ${cluster.dir}`,
+    replay,
+  ];
   expect(disagreements.length, report.join("\n")).toBe(0);
   expect(workload.hasNewestRules).toBe(true);
   expect(Math.min(counts.commits, counts.saved, traffic.confirmed.length)).toBeGreaterThan(0);

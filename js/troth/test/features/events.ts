@@ -1,4 +1,4 @@
-// All that can happen to a network. Each run plays each of these once. scenario.ts says how they are combined.
+// All that can happen to a network. Each run plays each entry of EVENTS once. scenario.ts says how they are combined.
 
 import * as fs from "node:fs";
 import { join } from "node:path";
@@ -7,15 +7,16 @@ import { sql } from "troth";
 import { TROTH, troth } from "../../../testing/troth.js";
 import { newPhone } from "./clients.js";
 import { type Server, until } from "./cluster.js";
-import { countJobs, runJobs } from "./governance.js";
-import { compareLines, readAllLines } from "./invariants.js";
+import { runJobs } from "./governance.js";
+import { readAllLines } from "./invariants.js";
 import type { Event, Scenario } from "./scenario.js";
-import { LINES } from "./traffic.js";
+
+const BLOCK_BYTES = 4096;
+const DAMAGED_ONE_IN = 11;
 
 const anyValidator = ({ random, cluster }: Scenario) => random.pick(cluster.withRole("validator"));
 const anyServer = ({ random, cluster }: Scenario) => random.pick(cluster.withRole("validator", "leaver", "mirror"));
 const keyOf = async ({ folder }: Server) => (await troth("key", "show", join(folder, "key"))).trim();
-const backupOf = ({ cluster }: Scenario) => join(cluster.dir, "backup");
 const isUpgraded = ({ cluster }: Scenario) => cluster.servers.every(({ program }) => program === TROTH);
 
 /** Runs `work` during an interlude. */
@@ -25,17 +26,14 @@ async function beside(scenario: Scenario, work: Promise<unknown>) {
   }
 }
 
-/** Takes or updates the backup, which must hold every write that was confirmed before. */
-async function takeBackup(scenario: Scenario) {
-  const { cluster, comparison, traffic } = scenario;
-  const confirmed = Math.max(...traffic.confirmed.map(({ height }) => Number(height)));
-  await beside(scenario, troth("backup", "take", backupOf(scenario), ...cluster.networkOption));
-  const query = ["--format", "json", "-c", "SELECT id, n FROM lines WHERE n > 0 ORDER BY id"];
-  const { height, rows } = JSON.parse(
-    await troth("disk", "read", backupOf(scenario), ...cluster.networkOption, ...query),
-  );
-  comparison.compare(`the backup at height ${height} has the write at ${confirmed}`, height >= confirmed, true);
-  await compareLines(scenario, "the backup", BigInt(height), rows);
+/** Changes a byte in some of the blocks that hold rows of `lines`. They are compressed, but some words still show. */
+function damageLines({ folder }: Server, offset: number) {
+  const file = join(folder, "data/state/segments");
+  const bytes = fs.readFileSync(file);
+  const words = [...bytes.toString("latin1").matchAll(/\d{3}-/g)];
+  const oneInEachBlock = [...new Map(words.map(({ index }) => [Math.floor(index / BLOCK_BYTES), index])).values()];
+  for (const at of oneInEachBlock.filter((_, n) => n % DAMAGED_ONE_IN === offset)) bytes.write("!", at);
+  fs.writeFileSync(file, bytes, { flag: "r+" });
 }
 
 const changeOfCommittee: Event = {
@@ -60,6 +58,16 @@ const changeOfCommittee: Event = {
     if (newcomer) newcomer.role = "validator";
     if (leaver) leaver.role = "leaver";
     await scenario.interlude();
+  },
+};
+
+const indexJob: Event = {
+  name: "index job",
+  async play(scenario) {
+    const key = scenario.random.pick(["(n)", "(n, words)", "(words) INCLUDE (n)", "(n) WHERE n > 0"]);
+    await scenario.pass(`CREATE INDEX ON lines ${key}`);
+    await scenario.interlude();
+    await beside(scenario, runJobs(scenario.cluster.net, await scenario.proposer()));
   },
 };
 
@@ -124,17 +132,11 @@ export const EVENTS: Event[] = [
     isFault: true,
     play(scenario) {
       const server = anyServer(scenario);
-      const first = 1000 + scenario.random.below(LINES - 2000);
+      const offset = scenario.random.below(DAMAGED_ONE_IN);
       let saidBefore = 0;
       function damage() {
         saidBefore = server.said().length;
-        const file = join(server.folder, "data/state/segments");
-        const bytes = fs.readFileSync(file);
-        // The rows are compressed, but the first word of some of these is still there to be found.
-        for (let id = first; id < first + 50; id++) {
-          for (let at = bytes.indexOf(`${id}-`); at >= 0; at = bytes.indexOf(`${id}-`, at)) bytes.write("!", at);
-        }
-        fs.writeFileSync(file, bytes, { flag: "r+" });
+        damageLines(server, offset);
       }
       return scenario.restart(server, damage, async () => {
         await readAllLines(scenario, await scenario.phoneOf(server));
@@ -143,25 +145,18 @@ export const EVENTS: Event[] = [
       });
     },
   },
-  {
-    name: "backup and update",
-    async play(scenario) {
-      await takeBackup(scenario);
-      await scenario.interlude();
-      await takeBackup(scenario);
-    },
-  },
+  { name: "backup", play: (scenario) => beside(scenario, scenario.backup.update()) },
   {
     name: "restore",
     isFault: true,
-    isPossible: ({ played }) => played.includes("backup and update"),
+    isPossible: ({ played }) => played.includes("backup"),
     play(scenario) {
       const server = anyValidator(scenario);
       return scenario.restart(server, () => {
         server.loseData();
         // Today's program has written the backup.
         server.program = TROTH;
-        return server.run("backup", "restore", backupOf(scenario), server.folder);
+        return server.run("backup", "restore", scenario.backup.folder, server.folder);
       });
     },
   },
@@ -169,25 +164,16 @@ export const EVENTS: Event[] = [
     name: "new mirror",
     async play(scenario) {
       const mirror = scenario.cluster.newMirror();
-      if (scenario.played.includes("backup and update")) {
+      if (scenario.played.includes("backup")) {
         scenario.note(`${mirror} starts from the backup`);
-        fs.cpSync(join(backupOf(scenario), "state"), join(mirror.folder, "data/state"), { recursive: true });
+        fs.cpSync(join(scenario.backup.folder, "state"), join(mirror.folder, "data/state"), { recursive: true });
       }
       mirror.start();
       await scenario.interlude();
     },
   },
-  {
-    name: "index job",
-    async play(scenario) {
-      const key = scenario.random.pick(["(n)", "(n, words)", "(words) INCLUDE (n)", "(n) WHERE n > 0"]);
-      await scenario.pass(`CREATE INDEX ON lines ${key}`);
-      await scenario.interlude();
-      const phone = await scenario.proposer();
-      await beside(scenario, runJobs(scenario.cluster.net, phone));
-      scenario.comparison.compare("pending jobs", await countJobs(phone, "pending"), 0);
-    },
-  },
+  indexJob,
+  indexJob,
   { name: "change of schema", play: async (scenario) => scenario.comparison.changeSchema(await scenario.proposer()) },
   changeOfCommittee,
   changeOfCommittee,

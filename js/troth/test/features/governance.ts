@@ -36,7 +36,10 @@ export const countJobs = async (phone: Phone, status: string) =>
 
 export async function runJobs(net: string, phone: Phone) {
   // The command exits with an error if a job fails.
-  while ((await countJobs(phone, "pending")) > 0) await troth("job", "run", ...newHome(net).writing).catch(() => {});
+  for (const due = Date.now() + PATIENCE_MS; (await countJobs(phone, "pending")) > 0; ) {
+    if (Date.now() > due) throw new Error("the jobs do not end");
+    await troth("job", "run", ...newHome(net).writing).catch(() => {});
+  }
 }
 
 /** Passes a proposal, and runs its jobs. Returns whether the change has taken effect. */

@@ -1,11 +1,16 @@
 // What must hold whatever has happened. Each server is asked by itself, so that the others cannot hide its mistakes.
 
 import { type Phone, sql } from "troth";
-import { asText } from "./clients.js";
+import { asText, command } from "./clients.js";
 import type { Invariant, Scenario } from "./scenario.js";
-import { LINES, wordsOf } from "./traffic.js";
+import { CHANGED_LINES, LINES, wordsOf } from "./traffic.js";
 
-export const AFTER_EACH_EVENT: Invariant[] = [everyServerHasTheRows, serversAgreeOnTheChain, nothingHasFailed];
+export const AFTER_EACH_EVENT: Invariant[] = [
+  everyServerHasTheRows,
+  serversAgreeOnTheChain,
+  anAnswerCanBeSaved,
+  nothingHasFailed,
+];
 export const AT_THE_END: Invariant[] = [everyServerHasEveryLine, serversAgreeOnTheHistory, nothingHasFailed];
 
 async function everyServerHasTheRows(scenario: Scenario) {
@@ -14,13 +19,18 @@ async function everyServerHasTheRows(scenario: Scenario) {
     scenario.note(`${server} is asked`);
     const phone = await scenario.phoneOf(server);
     await scenario.comparison.compareTables(phone);
-    const { rows, warrant } = await phone.query(sql`SELECT id, n FROM lines WHERE n > 0 ORDER BY id`);
+    const { rows, warrant } = await phone.query(sql.raw(CHANGED_LINES));
     await compareLines(scenario, `${server}`, warrant.asOf, rows);
   }
 }
 
 async function everyServerHasEveryLine(scenario: Scenario) {
   for (const server of scenario.cluster.servers) await readAllLines(scenario, await scenario.phoneOf(server));
+}
+
+/** It is verified at the end, with the first `network.json`. */
+async function anAnswerCanBeSaved({ cluster, comparison }: Scenario) {
+  await comparison.query("SELECT * FROM whole", "save", await command(cluster.net));
 }
 
 function serversAgreeOnTheChain(scenario: Scenario) {
@@ -57,10 +67,8 @@ async function assertAllAgree(scenario: Scenario, queries: (height: number) => s
   }
 }
 
-/** `rows` has the id and the `n` of each line whose `n` is not 0, in order. Each confirmed write must count just once. */
-export async function compareLines({ comparison, traffic }: Scenario, source: string, height: bigint, rows: object[]) {
-  const expected = (await traffic.countsAt(height)).flatMap((n, id) => (n > 0 ? [`${id},${n}`] : []));
-  comparison.compare(`the lines of ${source} at height ${height}`, asText(rows).map(String), expected);
+async function compareLines({ comparison, traffic }: Scenario, source: string, height: bigint, changed: object[]) {
+  comparison.compare(`the lines of ${source} at height ${height}`, asText(changed), await traffic.changedAt(height));
 }
 
 /** Reads `lines` in pages, which must all show one height whatever `afterFirstPage` does. */

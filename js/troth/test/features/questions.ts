@@ -1,4 +1,4 @@
-// What clients do between and during events. The statements themselves come from workload.ts.
+// What clients and backup jobs do during events. The statements themselves come from workload.ts.
 
 import { command } from "./clients.js";
 import type { Question } from "./scenario.js";
@@ -9,6 +9,7 @@ export const QUESTIONS: Question[] = [
   { weight: 3, ask: ({ comparison }) => comparison.queryThePast() },
   // Many of the writes in those steps fail or change nothing, so these keep the rows moving.
   { weight: 2, ask: ({ comparison }) => comparison.write([comparison.workload.certainWrite()]) },
+  { weight: 4, isPossible: (scenario) => !scenario.isPlaying("backup"), ask: ({ backup }) => backup.update() },
   {
     // The last release's clients keep working until the vote for new rules, and their saved answers for good.
     weight: 2,

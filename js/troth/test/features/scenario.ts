@@ -7,6 +7,7 @@
 // The seed fixes all choices, but not the timing of the processes.
 
 import { type Phone, sql } from "troth";
+import { Backup } from "./backup.js";
 import { command, fromPackage, newPhone } from "./clients.js";
 import type { Cluster, Server } from "./cluster.js";
 import type { Comparison } from "./comparison.js";
@@ -43,6 +44,7 @@ export interface Repertoire {
 export class Scenario {
   readonly random: Random;
   readonly traffic = new Traffic();
+  readonly backup: Backup;
   /** The events that have ended. */
   readonly played: string[] = [];
   readonly #deck: Event[];
@@ -60,6 +62,7 @@ export class Scenario {
     readonly release?: string,
   ) {
     this.random = new Random(`${seed} events`);
+    this.backup = new Backup(cluster, comparison, this.traffic);
     this.#deck = [...repertoire.events];
   }
 
@@ -133,17 +136,21 @@ export class Scenario {
     return newPhone(this.cluster.net, { servers: [server.url] });
   }
 
+  isPlaying(name: string): boolean {
+    return this.#playing.some((event) => event.name === name);
+  }
+
   /** Adds a line to the report of a failure. */
   note(text: string) {
     const seconds = ((Date.now() - this.#began) / 1000).toFixed(1);
     this.comparison.log.push(`[${seconds} s, ${this.#playing.map(({ name }) => name).join(" > ")}] ${text}`);
   }
 
-  /** Leaves rows, and a subscription and a saved answer of each kind of client, which then live through every event. */
+  /** Leaves rows, and subscriptions and a saved answer of each kind of client, which then live through every event. */
   async #begin() {
     const { comparison, cluster } = this;
     for (const own of [await command(cluster.net), await fromPackage(cluster.net)]) {
-      await comparison.query(`SELECT * FROM ${this.random.pick(["funds", "gifts"])}`, "watch", own);
+      for (const table of ["funds", "gifts"]) await comparison.query(`SELECT * FROM ${table}`, "watch", own);
       await comparison.write([comparison.workload.insert()]);
       await comparison.write([comparison.workload.certainWrite()]);
       await comparison.query("SELECT * FROM whole", "save", own);
@@ -153,7 +160,7 @@ export class Scenario {
   /** Returns whether any event was possible. */
   async #playNext(): Promise<boolean> {
     const isPossible = (event: Event) =>
-      !(event.isFault && this.#isInOutage) && !this.#playing.includes(event) && (event.isPossible?.(this) ?? true);
+      !(event.isFault && this.#isInOutage) && !this.isPlaying(event.name) && (event.isPossible?.(this) ?? true);
     const possible = this.#deck.filter(isPossible);
     if (possible.length === 0) return false;
     const event = this.random.pick(possible);

@@ -4,6 +4,7 @@
 import { setTimeout } from "node:timers/promises";
 import { type Outcome, sql } from "troth";
 import { keyOf, newPhone } from "./clients.js";
+import type { Rows } from "./postgres.js";
 import { Random } from "./random.js";
 
 /** `golden/record_features.py` loads the same rows. */
@@ -11,6 +12,8 @@ export const LINES = 16_000;
 export const wordsOf = (id: number) => `${id}-`.repeat(40);
 export const linesAsCsv = () =>
   `id,words\n${Array.from({ length: LINES }, (_, id) => `${id},${wordsOf(id)}\n`).join("")}`;
+
+export const CHANGED_LINES = "SELECT id, n FROM lines WHERE n > 0 ORDER BY id";
 
 const WRITERS = [2, 3];
 const ROWS_PER_WRITE = 3;
@@ -32,14 +35,14 @@ export class Traffic {
     await Promise.all(this.#writers);
   }
 
-  /** The `n` of each line at a height that some server has already reached. */
-  async countsAt(height: bigint): Promise<number[]> {
+  /** The answer to CHANGED_LINES at a height that some server has reached. Each confirmed write counts just once. */
+  async changedAt(height: bigint | number): Promise<Rows> {
     await Promise.all(this.#inFlight);
     const counts = Array<number>(LINES).fill(0);
     for (const { first } of this.confirmed.filter((write) => write.height <= height)) {
       for (let id = first; id < first + ROWS_PER_WRITE; id++) counts[id] = (counts[id] ?? 0) + 1;
     }
-    return counts;
+    return counts.flatMap((n, id) => (n > 0 ? [[`${id}`, `${n}`]] : []));
   }
 
   async #keepWriting(net: string, member: number, random: Random) {
