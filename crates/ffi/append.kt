@@ -51,6 +51,9 @@ private class TransactionGuard(private val abandon: () -> Unit) {
         try {
             enter(kotlin.coroutines.coroutineContext[Job])
             call()
+        } catch (rejection: TrothException.Rejected) {
+            // The transaction knows of it, and can go on from a savepoint.
+            throw rejection
         } catch (error: Throwable) {
             // Rust never hears of a parameter that Kotlin cannot convert, nor of a cancellation that comes as a call ends.
             // Abandoning fails only if the transaction has been closed, which must not hide this error.

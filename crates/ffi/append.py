@@ -148,10 +148,10 @@ async def _refuse_caller() -> object:
     raise TrothError.Invalid(reason=_NOT_THE_OWNER)
 
 
-def _recording_owner(begin: _Callable[[Phone], Transaction]) -> _Callable[[Phone], Transaction]:
+def _recording_owner(begin: _Callable[..., Transaction]) -> _Callable[..., Transaction]:
     @_functools.wraps(begin)
-    def recording(self: Phone) -> Transaction:
-        transaction = begin(self)
+    def recording(self: Phone, key: Key | None = None) -> Transaction:
+        transaction = begin(self, key)
         transaction._owner = _caller()
         transaction._unfinished = []
         return transaction
@@ -173,7 +173,7 @@ def _only_for_owner(method: _Method) -> _Method:
 
 
 def _counted(run: _Method) -> _Method:
-    """Counts a statement as unfinished from the call until it succeeds.
+    """Counts a statement as unfinished from the call until it succeeds or is rejected.
 
     Rust never hears of one that is cancelled before it starts, is not awaited, or has a parameter of the wrong type.
     """
@@ -181,7 +181,11 @@ def _counted(run: _Method) -> _Method:
     @_functools.wraps(run)
     def counted(self: Transaction, *args: object, **kwargs: object) -> _Coroutine[object, object, object]:
         async def statement() -> object:
-            rows = await run(self, *args, **kwargs)
+            try:
+                rows = await run(self, *args, **kwargs)
+            except TrothError.Rejected:
+                self._unfinished.pop()
+                raise
             self._unfinished.pop()
             return rows
 

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # D6: drivers lost a rejection that came only at Sync
@@ -31,3 +31,8 @@ One server could try the writes outside consensus, at no charge, and only a reje
 
 Another's write between the trial and the commit cannot be prevented without locks, and trying every write of a pipeline takes [quadratic quota](2027-01-09-bug-CD1-dry-runs-took-quadratic-quota.md).
 `every_write_of_a_long_pipeline_gets_its_rejection_in_place_of_its_rows` is expected to fail.
+
+## The dry runs are gone
+
+Each write is now [checked against proven rows](../2027-01-10-a-constraint-fails-its-own-statement.md), and the key's scope and quota are asked before a Flush is answered. So every write of a pipeline gets its rejection, and none is sent twice.
+A rule over sums or a conflict still fails only at the Sync. PostgreSQL sends the same messages for a deferred constraint, so that is listed as a limit.

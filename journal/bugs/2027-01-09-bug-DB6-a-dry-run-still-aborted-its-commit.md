@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # DB6: a dry run still aborted its own commit
@@ -15,3 +15,7 @@ state: partly fixed
 **Test.** `troth: proxy::by_hand::a_dry_run_does_not_abort_a_transaction_that_has_read_its_quota_or_the_receipts`.
 
 **What is left.** If the session's default is `REPEATABLE READ`, the later read shows the first height, so the dry run does conflict with it. `a_dry_run_aborts_no_repeatable_read_of_the_receipts` is expected to fail.
+
+## The dry runs are gone
+
+A Flush [no longer sends a transaction](../2027-01-10-a-constraint-fails-its-own-statement.md). The test is now `a_flush_aborts_no_repeatable_read_of_the_receipts`.

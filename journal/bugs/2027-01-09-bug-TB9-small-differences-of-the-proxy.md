@@ -22,3 +22,7 @@ The test also found that `1.5` is refused for an integer column, which PostgreSQ
   The test is `an_update_does_not_reach_a_row_that_is_inserted_later`.
 - `SET IntervalStyle = iso_8601` is ignored. Refusing it would shut out programs that set it as they connect and never select an interval. Following it needs a second spelling in results and in every cast to text.
   The test is `an_interval_is_shown_in_the_style_that_was_set`.
+
+## A later row
+
+Before a later height is shown with a transaction's writes, the proxy [runs those again there](../2027-01-10-a-constraint-fails-its-own-statement.md), and fails with 40001 if they touch other rows. The test is `a_query_shows_no_earlier_write_together_with_a_later_one`.

@@ -43,6 +43,12 @@ pub struct Args {
     /// See every write that was confirmed, to anyone, before the query began. It adds over a second to each
     #[arg(long)]
     strict: bool,
+    // This saves one or two round trips for each write of a transaction. It is off because a query can then show a state that
+    // breaks the schema. Turn it on for a long script that only writes. See
+    // journal/2027-01-10-a-constraint-fails-its-own-statement.md.
+    /// Check a transaction's constraints only at its COMMIT, so that its writes ask no server before that
+    #[arg(long)]
+    defer_checks: bool,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
     /// Run these statements, until one fails. With neither this nor --file, they are read from stdin, where a failure
@@ -69,7 +75,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.connect.light_client(Limits { life: args.expire, strict: args.strict, ..Limits::default() })?;
 
     let mut runner = Runner::new(light_client, args.format)?;
-    runner.key = args.key.as_deref().map(files::key).transpose()?;
+    if let Some(key) = &args.key {
+        runner.sign_with(files::key(key)?);
+    }
+    if args.defer_checks {
+        runner.defer_checks();
+    }
     runner.parameters = args.parameters;
     runner.archive = args.save.map(|path| Archive::new(path, &network));
 

@@ -113,6 +113,10 @@ pub enum Invalid {
     ReadOnly,
     #[error("there is no transaction to commit; start one with BEGIN")]
     NotBegun,
+    #[error("there is no savepoint `{0}`; set one with SAVEPOINT, after BEGIN")]
+    NoSavepoint(String),
+    #[error("a savepoint needs a transaction; start one with BEGIN")]
+    SavepointOutside,
     #[error("an earlier statement of this transaction failed, so nothing was committed; begin again")]
     Spoiled,
     #[error("this transaction is not ended in SQL; call `commit`, or drop it")]
@@ -205,6 +209,11 @@ impl Error {
     /// Whether most of the servers that were asked seem to run a release that this client cannot understand.
     pub fn is_other_version(&self) -> bool {
         2 * self.failures().iter().filter(|failure| failure.fault.is_other_version()).count() > self.failures().len()
+    }
+
+    /// The constraint that a write of a transaction has broken, if that is the error.
+    pub fn violation(&self) -> Option<&Reason> {
+        if let Self::Answer(AnswerError::Violation(reason)) = self { Some(reason) } else { None }
     }
 
     pub(crate) const HOME_LOCKED: &str =

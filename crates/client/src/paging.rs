@@ -17,6 +17,7 @@
 
 mod ageing;
 mod byte_budget;
+mod checked_write;
 mod planned_write;
 mod progress;
 mod replanning;
@@ -25,6 +26,7 @@ mod time_budget;
 
 use crate::{Accepted, Failure, Fault, Now, Warrant};
 use byte_budget::ByteBudget;
+pub(crate) use checked_write::{CheckSetup, FailedReads};
 pub use progress::Progress;
 pub use requests::PageRequest;
 use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
@@ -81,6 +83,8 @@ pub struct PagedQuery {
     earlier_writes: Option<Vec<Statement>>,
     /// Present if it is asked for a write.
     write: Option<Box<planned_write::PlannedWrite>>,
+    /// Present if it holds a write of a transaction to the schema.
+    check: Option<Box<checked_write::CheckedWrite>>,
 }
 
 /// See [`PagedQuery::spool_replies`].
@@ -186,6 +190,7 @@ impl PagedQuery {
             has_fixed_columns: false,
             earlier_writes: None,
             write: None,
+            check: None,
         }
     }
 
@@ -233,7 +238,11 @@ impl PagedQuery {
     }
 
     pub fn columns(&self) -> &[Heading] {
-        self.write.as_ref().map_or(self.shared.answer.columns(), |write| &write.plan.headings)
+        match (&self.write, &self.check) {
+            (Some(write), _) => &write.plan.headings,
+            (None, Some(check)) => check.columns(),
+            (None, None) => self.shared.answer.columns(),
+        }
     }
 
     /// Roughly the memory of the rows that it holds for later pages.
@@ -387,7 +396,10 @@ impl PagedQuery {
         while let Some(place) = self.attempt_to_evict() {
             self.shares.evict(self.attempts.swap_remove(place).0);
         }
-        if self.write.is_some() { self.advance_write(&catalogue) } else { Ok(()) }
+        if self.write.is_some() {
+            self.advance_write(&catalogue)?;
+        }
+        if self.check.is_some() { self.advance_check(&catalogue) } else { Ok(()) }
     }
 
     fn attempt_to_evict(&self) -> Option<usize> {
@@ -415,6 +427,8 @@ impl PagedQuery {
         let page = mem::take(&mut self.page);
         if self.write.is_some() {
             self.end_numbering();
+        } else if self.check.is_some() {
+            self.begin_next_of_check();
         }
         page
     }

@@ -61,7 +61,7 @@ impl Schema {
         let key_scopes = governance_table(&catalogue, key_scopes::NAME).filter(|_| quotas.is_some());
         let epochs = EpochTables::of(&catalogue);
         let jobs = governance_table(&catalogue, jobs::NAME);
-        let enforced = Vec::from_iter(catalogue.tables().iter().map(as_enforced));
+        let enforced = Vec::from_iter(catalogue.tables().iter().map(Table::as_enforced));
         Ok(Self {
             constraints: constraints_of(&enforced),
             enforced,
@@ -126,11 +126,6 @@ impl GovernanceTables {
             approvals: find(approvals::NAME)?,
         })
     }
-}
-
-fn as_enforced(table: &Table) -> Table {
-    let binding = table.unchecked_rules.iter().filter(|rule| table.can_enforce(&rule.kind));
-    Table { rules: table.rules.iter().chain(binding).cloned().collect(), unchecked_rules: Vec::new(), ..table.clone() }
 }
 
 fn constraints_of(tables: &[Table]) -> Vec<Constraints> {

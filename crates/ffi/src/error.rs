@@ -19,6 +19,9 @@ pub enum TrothError {
     /// The caller's fault, such as bad SQL. Doing the same again would end the same way.
     #[error("{reason}")]
     Invalid { reason: String },
+    /// A write of a transaction breaks the schema, as proven rows show. `code` and `constraint` are as in an outcome.
+    #[error("{reason}")]
+    Rejected { reason: String, code: String, constraint: Option<String> },
     /// No acceptable reply came in time. The phone may be offline. If the chain is proven to have stalled, this comes
     /// at once, with `stalled`.
     #[error("{reason}")]
@@ -79,6 +82,11 @@ impl From<Error> for TrothError {
     fn from(error: Error) -> Self {
         let (reason, failures) = (error.to_string(), error.failures().iter().map(Failure::from).collect());
         match error {
+            Error::Answer(_) if let Some(why) = error.violation() => Self::Rejected {
+                reason,
+                code: why.code().into(),
+                constraint: why.constraint().map(ToString::to_string),
+            },
             Error::Answer(_) => Self::Invalid { reason },
             Error::Timeout(_) | Error::Late(_) => Self::Timeout { reason, failures, stalled: None },
             Error::Stalled(stall) => Self::Timeout { reason, failures, stalled: Some((*stall).into()) },

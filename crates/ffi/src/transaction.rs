@@ -2,7 +2,7 @@
 
 use crate::{
     background,
-    error::{Result, invalid},
+    error::{Result, TrothError, invalid},
     key::Key,
     phone::Phone,
     value::{self, Cell},
@@ -14,6 +14,7 @@ use std::sync::{
 };
 use tokio::sync::Mutex;
 use troth_client::TransactionBuilder;
+use troth_sql::{Command, SavepointAction, Writer};
 
 const ENDED: &str = "this transaction has ended: it was signed, another task used it, or a statement failed, was \
                      cancelled or was not awaited; begin again";
@@ -23,7 +24,7 @@ const ENDED: &str = "this transaction has ended: it was signed, another task use
 #[derive(uniffi::Object)]
 pub struct Transaction {
     phone: Arc<Phone>,
-    /// Each call takes the draft out, and only a statement that succeeds puts it back.
+    /// Each call takes the draft out, and only a statement that succeeds or is rejected puts it back.
     draft: Mutex<Option<TransactionBuilder>>,
     /// Statements that have begun and not succeeded. One may be cancelled while it still waits for the draft.
     unfinished: AtomicUsize,
@@ -31,15 +32,19 @@ pub struct Transaction {
 
 #[uniffi::export]
 impl Phone {
-    pub fn begin(self: Arc<Self>) -> Transaction {
-        Transaction { phone: self, draft: Some(TransactionBuilder::default()).into(), unfinished: 0.into() }
+    /// With the `key` that will sign it, a write to another member's row is rejected at once, and not only at the commit.
+    #[uniffi::method(default(key = None))]
+    pub fn begin(self: Arc<Self>, key: Option<Arc<Key>>) -> Transaction {
+        let mut draft = TransactionBuilder::default();
+        key.into_iter().for_each(|key| draft.set_writer(Writer::new(key.0.public())));
+        Transaction { phone: self, draft: Some(draft).into(), unfinished: 0.into() }
     }
 }
 
 #[uniffi::export]
 impl Transaction {
     /// Gives the statement's rows: none, if it is a write. After an error or a cancellation the transaction cannot
-    /// commit.
+    /// commit, except that `ROLLBACK TO` a savepoint undoes a write that was rejected.
     #[uniffi::method(default(parameters = []))]
     pub async fn run(&self, sql: String, parameters: Vec<Cell>) -> Result<Vec<Vec<Cell>>> {
         self.unfinished.fetch_add(1, Ordering::Relaxed);
@@ -48,7 +53,7 @@ impl Transaction {
         let (draft, rows) = background::run(statement(self.phone.clone(), draft, sql, parameters)).await?;
         *place = Some(draft);
         self.unfinished.fetch_sub(1, Ordering::Relaxed);
-        Ok(rows)
+        rows
     }
 
     /// Keeps it from being signed. The bindings call this when a statement fails before it reaches the library.
@@ -85,16 +90,25 @@ impl Transaction {
     }
 }
 
+/// The inner error is a rejection, which the transaction outlives.
 async fn statement(
     phone: Arc<Phone>,
     mut draft: TransactionBuilder,
     sql: String,
     parameters: Vec<Cell>,
-) -> Result<(TransactionBuilder, Vec<Vec<Cell>>)> {
+) -> Result<(TransactionBuilder, Result<Vec<Vec<Cell>>>)> {
     let parameters = value::parameters(&sql, parameters)?;
     let command = phone.core.parse(&sql, &parameters).await?;
-    let Some(mut reading) = draft.run(command, &phone.core.catalogue())? else { return Ok((draft, Vec::new())) };
-    let rows = phone.core.complete(&mut reading).await?;
-    draft.finish(reading);
-    Ok((draft, value::rows(rows)))
+    if draft.has_failed() && !matches!(command, Command::Savepoint(SavepointAction::RollBackTo, _)) {
+        return Err(invalid(ENDED));
+    }
+    let Some(mut reading) = draft.run(command, &phone.core.catalogue())? else { return Ok((draft, Ok(Vec::new()))) };
+    match phone.core.complete(&mut reading).await.map_err(TrothError::from) {
+        Ok(rows) => {
+            draft.finish(reading);
+            Ok((draft, Ok(value::rows(rows))))
+        }
+        Err(rejection @ TrothError::Rejected { .. }) => Ok((draft, Err(rejection))),
+        Err(error) => Err(error),
+    }
 }

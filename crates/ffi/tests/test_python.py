@@ -287,6 +287,27 @@ class Writing(WithPhone):
         await self.refuses(again.commit(self.key), "has ended")
         self.assertEqual(cluster().rows("SELECT budget FROM funds WHERE id = 10"), [[42]])
 
+    async def test_a_broken_constraint_fails_its_own_statement_and_a_savepoint_undoes_that(self) -> None:
+        await self.write("INSERT INTO samples (id) VALUES (7201)")
+        duplicate, of_another = "INSERT INTO samples (id) VALUES (7201)", "INSERT INTO funds (id, charity) VALUES (7201, 39)"
+        transaction = self.phone.begin(self.key)
+        await transaction.run("INSERT INTO samples (id) VALUES (7250)")
+        await transaction.run("SAVEPOINT s")
+        for sql, code in [(duplicate, "unique_violation"), (of_another, "not_owner")]:
+            with self.assertRaises(TrothError.Rejected) as caught:
+                await transaction.run(sql)
+            self.assertEqual(caught.exception.code, code)
+            await transaction.run("ROLLBACK TO s")
+        self.assertEqual(await transaction.run("SELECT id FROM samples WHERE id = 7201"), [[7201]])
+        await transaction.run("INSERT INTO samples (id) VALUES (7251)")
+        self.assertIsInstance(await transaction.commit(self.key), Outcome.COMMITTED)
+        self.assertEqual(await self.rows("SELECT id FROM samples WHERE id IN (7250, 7251) ORDER BY id"), [[7250], [7251]])
+
+        transaction = self.phone.begin()
+        with self.assertRaises(TrothError.Rejected):
+            await transaction.run(duplicate)
+        await self.refuses(transaction.commit(self.key), "failed")
+
     async def test_a_statement_that_fails_ends_its_transaction(self):
         for sql, parameters in [("SELEKT", []), ("COMMIT", []), ("DELETE FROM samples WHERE id = $1", [2**200])]:
             transaction = self.phone.begin()

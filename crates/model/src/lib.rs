@@ -69,7 +69,7 @@ pub use schema::{
     job::{Job, JobKind, JobStatus},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},
     paging::PAGE_ENDS_BYTES_MAX,
-    system,
+    row_rules, system,
     table::{Column, ColumnId, Index, IndexState, Rule, RuleKind, Table},
 };
 pub use signing::{BadKey, PublicKey, SecretKey, Signature};

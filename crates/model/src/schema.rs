@@ -10,6 +10,7 @@ pub mod job;
 pub mod key;
 mod labels;
 pub mod paging;
+pub mod row_rules;
 pub mod system;
 pub mod table;
 mod trailer;

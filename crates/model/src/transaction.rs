@@ -94,6 +94,16 @@ struct Signed {
     bytes: Vec<u8>,
 }
 
+impl Statement {
+    /// The table of an INSERT, an UPDATE or a DELETE.
+    pub fn written_table(&self) -> Option<TableId> {
+        match self {
+            Self::Insert { table, .. } | Self::Update { table, .. } | Self::Delete { table, .. } => Some(*table),
+            _ => None,
+        }
+    }
+}
+
 impl Transaction {
     /// A block may include a transaction only if it expires within this long of the block's time.
     pub const LIFE_MAX: Duration = Duration::from_secs(3600);

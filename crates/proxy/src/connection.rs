@@ -73,7 +73,7 @@ impl Connection<'_> {
                     self.ready()?;
                 }
                 Request::Flush(_) => {
-                    let result = self.session.dry_run();
+                    let result = self.session.check_key();
                     is_skipping |= result.is_err();
                     self.report(result);
                     self.wire.flush()?;
@@ -227,7 +227,7 @@ impl Connection<'_> {
                 self.copy_in(&mut portal)?;
                 self.session.start(&mut portal, self.wire.is_at_sync())?;
                 if self.wire.is_at_flush() {
-                    self.session.dry_run()?;
+                    self.session.check_key()?;
                 }
                 self.deliver(&mut portal, u64::try_from(execute.max_rows).ok().filter(|&n| n > 0).unwrap_or(u64::MAX))?;
                 self.session.return_portal(name, portal)?;

@@ -10,8 +10,9 @@ use super::{
 use futures_util::future::OptionFuture;
 use std::{cell::Cell, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
-use troth_client::{Error, Outcome, PagedQuery, TransactionBody, Warrant, words};
+use troth_client::{Error, Outcome, PagedQuery, Selected, TransactionBody, Warrant, words};
 use troth_model::{Catalogue, Ending, SecretKey, TransactionId, Version};
+use troth_sql::{Plan, Writer};
 
 pub struct Ledger<'a> {
     /// For the client, before whatever it is told next.
@@ -67,6 +68,10 @@ impl<'a> Ledger<'a> {
         }
     }
 
+    pub fn writer(&self) -> Option<Writer> {
+        self.proxy.writer.clone()
+    }
+
     /// A cancellation that came before this is forgotten.
     pub fn begin_statement(&mut self, timeout: Option<Duration>) {
         self.is_cancelled.send_replace(false);
@@ -96,6 +101,13 @@ impl<'a> Ledger<'a> {
         self.tell_of_lies(&warrant);
         self.warrant = words::warrant(rows.left, &warrant) + own;
         Ok(rows)
+    }
+
+    /// For the proxy's own use. The client sees neither its rows nor its warrant.
+    pub fn select(&mut self, plan: Plan) -> Checked<Selected> {
+        let selected = self.wait(self.proxy.light_client.select(plan))??;
+        self.tell_of_lies(&selected.warrant);
+        Ok(selected)
     }
 
     /// Reads what the last commit wrote. If that fails, the error is the one that tells a client not to redo a write.
@@ -159,19 +171,6 @@ impl<'a> Ledger<'a> {
             self.notices.push(Problem::new("00000", format!("proposal {proposal}")));
         }
         result
-    }
-
-    /// Sends a transaction that cannot commit, so the home need not keep it.
-    pub fn dry_run(&self, intent: TransactionBody) -> Checked<Ending> {
-        let light_client = self.proxy.light_client.for_one_write();
-        let signed = self.wait(light_client.sign(self.key()?, intent))??;
-        match self.wait(light_client.send(&signed))? {
-            Outcome::Included { receipt, .. } => Ok(receipt.ending),
-            Outcome::Unknown(error) => Err(Problem::from(error).hint("nothing was stored")),
-            Outcome::Expired(_) => {
-                Err(Problem::new("40000", "expired: no block included it").hint("it is safe to redo"))
-            }
-        }
     }
 
     pub fn forget_settled(&mut self) {

@@ -31,6 +31,7 @@ use std::{io, net::TcpListener, sync::Arc, thread, time::Duration};
 use tokio::runtime::Runtime;
 use troth_client::LightClient;
 use troth_model::SecretKey;
+use troth_sql::Writer;
 
 /// `local` walks a query by recursion, and this is ample for the longest that it takes.
 const STACK_BYTES: usize = 32 << 20;
@@ -39,6 +40,7 @@ const STACK_BYTES: usize = 32 << 20;
 struct Proxy {
     light_client: LightClient,
     key: Option<SecretKey>,
+    writer: Option<Writer>,
     runtime: Runtime,
     clients: opening::Clients,
     note: fn(&str),
@@ -54,7 +56,8 @@ pub fn serve(
     runtime: Runtime,
     note: fn(&str),
 ) -> ! {
-    let proxy = Arc::new(Proxy { light_client, key, runtime, clients: Default::default(), note });
+    let writer = key.as_ref().map(|key| Writer::new(key.public()));
+    let proxy = Arc::new(Proxy { light_client, key, writer, runtime, clients: Default::default(), note });
     loop {
         let served = listener.accept().and_then(|(socket, _)| {
             // Each thread holds one count, also while its client has said nothing.

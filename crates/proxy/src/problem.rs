@@ -112,6 +112,7 @@ impl From<Error> for Problem {
             Error::Answer(AnswerError::Sql(error)) => {
                 return Self { position: None, ..Self::in_sql("", *error.clone()) };
             }
+            Error::Answer(AnswerError::Violation(reason)) => return Self::rejected(reason),
             Error::Answer(AnswerError::ColumnsChanged) => return Self::columns_changed(),
             Error::Answer(AnswerError::Unforeseen(Unforeseen::Labels)) => "40001",
             Error::Timeout(_) | Error::Late(_) | Error::Stalled(_) => "58000",

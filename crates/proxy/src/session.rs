@@ -112,8 +112,8 @@ impl<'a> Session<'a> {
 
     /// Call it before the replies to writes are flushed ahead of their Sync. Outside BEGIN, drivers take those replies for
     /// the outcome, and some lose an error that comes only at the Sync.
-    pub fn dry_run(&mut self) -> Checked<()> {
-        if self.transaction.is_block { Ok(()) } else { self.transaction.dry_run(&mut self.ledger) }
+    pub fn check_key(&mut self) -> Checked<()> {
+        if self.transaction.is_block { Ok(()) } else { self.transaction.check_key(&mut self.ledger) }
     }
 
     /// After any error, nothing that the transaction wrote may commit.
@@ -305,7 +305,7 @@ impl<'a> Session<'a> {
             Command::PlannedWrite(plan) => return self.planned_write(plan, is_last),
             Command::Select(_) => "SELECT",
             Command::Explain(_) => "EXPLAIN",
-            Command::Begin { .. } | Command::Commit | Command::Rollback => {
+            Command::Begin { .. } | Command::Commit | Command::Rollback | Command::Savepoint(..) => {
                 return Err(Problem::unsupported("this form of BEGIN, COMMIT or ROLLBACK"));
             }
         };

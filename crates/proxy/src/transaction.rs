@@ -4,8 +4,11 @@
 //! they ask for more than READ COMMITTED, queries are not held to one height. Servers are still told the height of the
 //! first, with the ranges of all. If no row in those has changed since then, every query saw what it would have seen at
 //! the commit. So a transaction that writes is serializable at any level.
+//!
+//! Each write is held to the schema as it is made. Others may write meanwhile, so before a later height is shown together with
+//! the transaction's writes, all of those are checked again at that height.
 
-mod dry_run;
+mod key_limits;
 
 use super::{
     ledger::Ledger,
@@ -15,10 +18,10 @@ use super::{
 use std::sync::Arc;
 use troth_client::{PagedQuery, TransactionBody, TransactionBuilder};
 use troth_model::{
-    ColumnId, Comparison, Condition, Expression, Guard, Moment, Range, Reads, SignedTransaction, Statement, TableId,
-    Timestamp, Value, Version, Versions, system::receipts, wire,
+    ColumnId, Comparison, Condition, Expression, Guard, Height, Moment, Range, Reads, SignedTransaction, Statement,
+    TableId, Timestamp, Value, Version, Versions, system::receipts, wire,
 };
-use troth_sql::{Command, Plan, Source, WritePlan};
+use troth_sql::{Command, Effects, Plan, Source, WritePlan};
 
 const SAVEPOINTS_MAX: usize = 1000;
 const NAME_BYTES_MAX: usize = 63;
@@ -39,24 +42,41 @@ pub struct Transaction {
     date: Option<Timestamp>,
     /// Whether an upsert has found nothing to do. What it read may be out of date, and only a commit can tell.
     has_idle_write: bool,
-    /// How many of its statements have passed a [dry run](Self::dry_run).
-    tried_writes: usize,
-    /// The bytes of all its dry runs.
-    tried_bytes: usize,
+    /// What its writes have done to rows.
+    effects: Effects,
+    /// The height at which the oldest of those effects was worked out.
+    checked_at: Option<Height>,
+    /// What the key may write, once that has been asked.
+    key_scope: Option<troth_model::KeyScope>,
     /// Once this is more than a transaction can hold, no more ranges are kept, and it cannot commit a write.
     read_bytes: usize,
-    /// Each with the numbers of statements, of changed settings and of opened portals before it. What was read after one
-    /// still counts, as the client has seen it.
-    savepoints: Vec<(String, usize, usize, u64)>,
+    savepoints: Vec<Savepoint>,
 }
 
-/// The outcome of a query, or of a write that reads first.
+/// It holds how many of each there were before it. What was read after it still counts, as the client has seen it.
+struct Savepoint {
+    name: String,
+    statements: usize,
+    effects: usize,
+    changed_settings: usize,
+    opened_portals: u64,
+}
+
+/// The outcome of a query or a write.
 struct Looked {
     rows: Rows,
     reads: Option<Reads>,
     writes: Vec<Statement>,
     rows_written: u64,
+    /// Present for a write. They include those of the earlier ones.
+    effects: Option<Effects>,
+    /// `None` if it has asked no server, or is about the past.
+    height: Option<Height>,
+    shows_own_writes: bool,
 }
+
+/// A statement's error. If it broke a constraint, it has the rows that show so.
+type Failure = (Problem, Option<Reads>);
 
 impl Transaction {
     /// `is_repeatable` holds it to the height of the first query.
@@ -85,29 +105,82 @@ impl Transaction {
             Command::PlannedWrite(plan) if self.has_savepoint() => vec![plan.table_id],
             _ => Vec::new(),
         };
-        let again = (!tables.is_empty() && self.intent.reads.is_none()).then(|| command.clone());
-        let is_telling = |looked: &Checked<_>| looked.as_ref().is_err_and(Problem::may_depend_on_rows);
-        let mut looked = self.look(ledger, command, is_repeatable);
-        // An error names no height. So an empty query fixes one, and the client gets the outcome of a second try.
-        if let Some(command) = again.filter(|_| is_telling(&looked)) {
-            self.fix_height(ledger, is_repeatable)?;
-            looked = self.look(ledger, command, is_repeatable);
+        let is_telling = |problem: &Problem| !tables.is_empty() && problem.may_depend_on_rows();
+        let mut looked = self.look(ledger, command.clone(), is_repeatable);
+        match &looked {
+            // The constraint may be broken only by what an earlier write would have made of an older row.
+            Err((_, Some(Reads { height, .. }))) if self.is_checked_before(*height) => {
+                self.check_again(ledger, *height)?;
+                looked = self.look(ledger, command, is_repeatable);
+            }
+            // Any other error names no height. So an empty query fixes one, and the client gets the outcome of a second try.
+            Err((problem, None)) if is_telling(problem) && !self.has_read() => {
+                self.fix_height(ledger, is_repeatable)?;
+                looked = self.look(ledger, command, is_repeatable);
+            }
+            _ => {}
         }
-        if let Some(&Reads { height, .. }) = self.intent.reads.as_ref().filter(|_| is_telling(&looked)) {
-            let whole = |table| Range { table, condition: Condition::TRUE, last: None };
-            self.note(Reads { height, ranges: tables.into_iter().map(whole).collect() });
+        let looked = looked.map_err(|(problem, told)| {
+            let whole = |&table| Range { table, condition: Condition::TRUE, last: None };
+            let height = self.intent.reads.as_ref().map(|reads| reads.height).filter(|_| is_telling(&problem));
+            let told = told.or(height.map(|height| Reads { height, ranges: tables.iter().map(whole).collect() }));
+            let is_fixed = self.is_repeatable == Some(true);
+            told.into_iter().filter(|reads| is_fixed || !reads.ranges.is_empty()).for_each(|reads| self.note(reads));
+            problem
+        })?;
+        self.take(ledger, looked)
+    }
+
+    /// Makes a statement that has succeeded a part of the transaction.
+    fn take(&mut self, ledger: &mut Ledger, looked: Looked) -> Checked<(Rows, u64)> {
+        let Looked { rows, reads, writes, rows_written, mut effects, height, shows_own_writes } = looked;
+        if let Some(height) = height.filter(|&height| shows_own_writes && self.is_checked_before(height)) {
+            let earlier = self.check_again(ledger, height)?;
+            effects.iter_mut().for_each(|effects| _ = effects.renew(earlier.clone()));
         }
-        let Looked { rows, mut reads, writes, rows_written } = looked?;
-        reads.iter_mut().filter(|_| self.tried_bytes > 0).for_each(|reads| dry_run::exclude_dry_runs(reads, ledger));
+        if let Some(effects) = effects {
+            (self.effects, self.checked_at) = (effects, self.checked_at.or(height));
+        }
         reads.into_iter().for_each(|reads| self.note(reads));
         self.intent.statements.extend(writes);
         Ok((rows, rows_written))
     }
 
+    fn is_checked_before(&self, height: Height) -> bool {
+        self.effects.writes() > 0 && self.checked_at.is_some_and(|checked_at| checked_at < height)
+    }
+
+    /// Runs all its writes again at `height`, and returns their effects there. It fails if they then touch other rows, or break
+    /// the schema. In PostgreSQL, the write that has caused that would have waited for this transaction, or been left alone.
+    fn check_again(&mut self, ledger: &mut Ledger, height: Height) -> Checked<Effects> {
+        let mut draft = TransactionBuilder::default();
+        ledger.writer().into_iter().for_each(|writer| draft.set_writer(writer));
+        let Some(reading) = draft.run(Command::Write(self.intent.statements.clone()), &ledger.catalogue())? else {
+            return Ok(Effects::default());
+        };
+        let warrant = std::mem::take(&mut ledger.warrant);
+        let checked = ledger.read(reading.pinned_at(height), |reading| draft.finish(reading));
+        ledger.warrant = warrant;
+        let is_whole = draft.effects().writes() == self.effects.writes();
+        match checked {
+            Ok(_) if self.effects.renew(draft.effects().clone()) => {
+                self.checked_at = if is_whole { Some(height) } else { self.checked_at };
+                Ok(draft.effects().clone())
+            }
+            Err(problem) if draft.failed_reads().is_none() => Err(problem),
+            _ => {
+                let overtaken =
+                    "aborted: another transaction has changed rows that an earlier write of this one depends on";
+                Err(Problem::new("40001", overtaken).hint("begin again"))
+            }
+        }
+    }
+
     /// Makes an empty query its first.
     pub fn fix_height(&mut self, ledger: &mut Ledger, is_repeatable: bool) -> Checked<()> {
         let nothing = counting(ledger, receipts::TABLE, Versions::Live, Condition::Or(Vec::new()))?;
-        self.intent.reads = self.look(ledger, Command::Select(nothing), is_repeatable)?.reads;
+        self.intent.reads =
+            self.look(ledger, Command::Select(nothing), is_repeatable).map_err(|(problem, _)| problem)?.reads;
         Ok(())
     }
 
@@ -121,32 +194,43 @@ impl Transaction {
         }
     }
 
-    fn look(&mut self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Checked<Looked> {
+    fn look(&mut self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Result<Looked, Failure> {
         let is_repeatable = *self.is_repeatable.get_or_insert(is_repeatable);
-        let (catalogue, mut draft) = (ledger.catalogue(), TransactionBuilder::default());
+        let mut draft = TransactionBuilder::after(self.effects.clone());
         let seen = writes_seen_by(&command, &self.intent.statements);
-        let (seen_count, mut rows_written) = (seen.len(), 0);
-        // A write that shows no rows need not wait for a time reading: if a later height would differ, the commit aborts.
-        let is_pinned = is_repeatable || matches!(&command, Command::PlannedWrite(plan) if plan.headings.is_empty());
+        let (seen_count, mut rows_written, mut shows_own_writes) = (seen.len(), 0, false);
+        let is_write = matches!(command, Command::Write(_) | Command::PlannedWrite(_));
         let fixes_now = !is_repeatable && matches!(&command, Command::Select(plan) if plan.as_of == Moment::Now);
         // The draft sees only a part of the transaction. See also `write` for what a guard cannot do.
         if is_repeatable || self.has_savepoint() || self.has_read() || self.writes() > WritePlan::GUARDED_ROWS_MAX {
             draft.report_reads();
         }
-        draft.run(Command::Write(seen), &catalogue)?;
-        let reading = draft.run(command, &catalogue)?.expect("a query has a reading");
-        let reading = reading.as_old_as(self.date.filter(|_| is_pinned && self.has_read()));
-        let pin = self.intent.reads.as_ref().filter(|_| is_pinned).map(|reads| reads.height);
-        let rows = ledger.read(pin.into_iter().fold(reading, PagedQuery::pinned_at), |reading| {
-            if !self.has_read() {
-                self.date = reading.date();
+        ledger.writer().into_iter().for_each(|writer| draft.set_writer(writer));
+        draft.add_checked(seen);
+        let pin = self.intent.reads.as_ref().filter(|_| is_repeatable).map(|reads| reads.height);
+        let rows = match draft.run(command, &ledger.catalogue()) {
+            Ok(Some(reading)) => {
+                let reading = reading.as_old_as(self.date.filter(|_| pin.is_some()));
+                ledger.read(pin.into_iter().fold(reading, PagedQuery::pinned_at), |reading| {
+                    if !self.has_read() {
+                        self.date = reading.date();
+                    }
+                    self.now = self.now.or(reading.date().filter(|_| fixes_now));
+                    (rows_written, shows_own_writes) =
+                        (reading.rows_written().unwrap_or(0), reading.shows_own_writes());
+                    draft.finish(reading)
+                })
             }
-            self.now = self.now.or(reading.date().filter(|_| fixes_now));
-            rows_written = reading.rows_written().unwrap_or(0);
-            draft.finish(reading)
-        })?;
-        let TransactionBody { reads, mut statements } = draft.close()?;
-        Ok(Looked { rows, reads, writes: statements.split_off(seen_count), rows_written })
+            Ok(None) => Rows::of([]).map_err(Problem::from),
+            Err(invalid) => Err(invalid.into()),
+        };
+        let rows = rows.map_err(|problem| (problem, draft.failed_reads().cloned()))?;
+        let (effects, height) = (is_write.then(|| draft.effects().clone()), draft.height());
+        let TransactionBody { reads, mut statements } = draft.close().map_err(|invalid| (invalid.into(), None))?;
+        // As in PostgreSQL, a write takes the snapshot too.
+        let reads = reads.or(height.filter(|_| is_repeatable).map(|height| Reads { height, ranges: Vec::new() }));
+        let writes = statements.split_off(seen_count);
+        Ok(Looked { rows, reads, writes, rows_written, effects, height, shows_own_writes })
     }
 
     /// Returns how many rows it writes, if the transaction commits. A write that cannot be counted is refused, because
@@ -155,29 +239,42 @@ impl Transaction {
     /// A receipt holds no count. So the rows that it replaces are counted now, with proof, and a guard rejects the
     /// transaction if there are more or fewer at the commit. Unlike a read, that lets others write to the same rows.
     pub fn write(&mut self, ledger: &mut Ledger, statements: Vec<Statement>, is_repeatable: bool) -> Checked<u64> {
-        let count = match replaced(&statements) {
-            None => inserted(&statements),
-            Some((table, condition)) => {
-                let plan = counting(ledger, table, Versions::Live, condition.clone())?;
-                // A guard neither fixes the height, nor outlives a ROLLBACK TO as the client's knowledge does.
-                let counted = if self.is_repeatable.unwrap_or(is_repeatable) || self.has_savepoint() {
-                    self.query(ledger, Command::Select(plan), is_repeatable)
-                } else {
-                    self.look(ledger, Command::Select(plan), is_repeatable).map(|looked| looked.rows)
-                };
-                let count = only_number(counted.map_err(|problem| match problem.code {
-                    // The transaction's earlier writes cannot be read back: they are too many, or have no versions yet.
-                    "0A000" | "54000" => {
-                        problem.hint("the rows that this changes cannot be counted, so COMMIT before it")
-                    }
-                    _ => problem,
-                })?)?;
-                self.intent.statements.push(guard(table, condition.clone(), count));
-                count
+        let Some((table, condition)) = replaced(&statements).map(|(table, condition)| (table, condition.clone()))
+        else {
+            let count = inserted(&statements);
+            self.run(ledger, Command::Write(statements), is_repeatable)?;
+            return self.check_size().map(|()| count);
+        };
+        let place = self.writes();
+        self.run(ledger, Command::Write(statements), is_repeatable)?;
+        // A guard neither fixes the height, nor outlives a ROLLBACK TO as the client's knowledge does.
+        let is_read = self.is_repeatable == Some(true) || self.has_savepoint();
+        let count = match self.effects.rows_replaced().filter(|_| !is_read) {
+            Some(count) => count,
+            None => {
+                let write = self.take_writes_after(place);
+                let counted = self.count(ledger, table, condition.clone(), is_read);
+                self.put_back_writes(write);
+                counted?
             }
         };
-        self.intent.statements.extend(statements);
+        self.intent.statements.insert(place, guard(table, condition, count));
         self.check_size().map(|()| count)
+    }
+
+    /// Counts rows by a query, which the transaction reports if it `is_read`.
+    fn count(&mut self, ledger: &mut Ledger, table: TableId, condition: Condition, is_read: bool) -> Checked<u64> {
+        let query = Command::Select(counting(ledger, table, Versions::Live, condition)?);
+        let counted = if is_read {
+            self.query(ledger, query, false)
+        } else {
+            self.look(ledger, query, false).map(|looked| looked.rows).map_err(|(problem, _)| problem)
+        };
+        only_number(counted.map_err(|problem| match problem.code {
+            // The transaction's earlier writes cannot be read back: they are too many, or have no versions yet.
+            "0A000" | "54000" => problem.hint("the rows that this changes cannot be counted, so COMMIT before it"),
+            _ => problem,
+        })?)
     }
 
     pub fn writes(&self) -> usize {
@@ -230,13 +327,14 @@ impl Transaction {
         ledger.commit(self.intent).map(drop)
     }
 
-    pub fn save(&mut self, name: &str, settings: usize, portals: u64) -> Checked<()> {
+    pub fn save(&mut self, name: &str, changed_settings: usize, opened_portals: u64) -> Checked<()> {
         if !self.is_block {
             return Err(Problem::new("25P01", "a savepoint needs BEGIN"));
         } else if self.savepoints.len() == SAVEPOINTS_MAX || name.len() > NAME_BYTES_MAX {
             return Err(Problem::new("54000", "there are too many savepoints, or this one's name is too long"));
         }
-        self.savepoints.push((name.into(), self.intent.statements.len(), settings, portals));
+        let (statements, effects) = (self.writes(), self.effects.writes());
+        self.savepoints.push(Savepoint { name: name.into(), statements, effects, changed_settings, opened_portals });
         Ok(())
     }
 
@@ -247,17 +345,19 @@ impl Transaction {
     /// Returns how many changes to settings, and how many portals, came before the savepoint.
     pub fn roll_back_to(&mut self, name: &str) -> Checked<(usize, u64)> {
         let place = self.savepoint(name)?;
-        self.intent.statements.truncate(self.savepoints[place].1);
+        let Savepoint { statements, effects, changed_settings, opened_portals, .. } = self.savepoints[place];
+        self.intent.statements.truncate(statements);
+        self.effects.truncate(effects);
         self.savepoints.truncate(place + 1);
         self.has_failed = false;
-        Ok((self.savepoints[place].2, self.savepoints[place].3))
+        Ok((changed_settings, opened_portals))
     }
 
     fn savepoint(&self, name: &str) -> Checked<usize> {
         if !self.is_block {
             return Err(Problem::new("25P01", "a savepoint needs BEGIN"));
         }
-        let place = self.savepoints.iter().rposition(|(known, ..)| known == name);
+        let place = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
         place.ok_or_else(|| Problem::new("3B001", format!("there is no savepoint `{name}`")))
     }
 
@@ -283,8 +383,11 @@ pub fn too_large() -> Problem {
 /// If no statement assigns to a column, every row keeps its value there. So a statement that demands one value of it
 /// touches no row that a query for another value can see.
 fn writes_seen_by(query: &Command, statements: &[Statement]) -> Vec<Statement> {
-    if let Command::PlannedWrite(plan) = query {
-        return writes_seen_by(&Command::Select(plan.read()), statements);
+    match query {
+        Command::PlannedWrite(plan) => return writes_seen_by(&Command::Select(plan.read()), statements),
+        // Its check goes by their effects.
+        Command::Write(_) => return Vec::new(),
+        _ => {}
     }
     let Command::Select(Plan { sources, .. }) = query else { return statements.to_vec() };
     let [Source { scan, .. }] = &sources[..] else { return statements.to_vec() };

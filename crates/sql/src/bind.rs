@@ -95,6 +95,7 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         Statement::Begin { is_read_only } => Command::Begin { is_read_only: *is_read_only },
         Statement::Commit => Command::Commit,
         Statement::Rollback => Command::Rollback,
+        Statement::Savepoint(action, name) => Command::Savepoint(*action, name.text.clone()),
     };
     Ok((command, !noted.take().is_empty()))
 }

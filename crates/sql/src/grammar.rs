@@ -58,8 +58,8 @@ pub fn statement_in(dialect: Dialect, text: &str) -> Checked<Statement> {
 
 /// Whether `text` has the syntax of a write.
 pub fn is_write(text: &str) -> bool {
-    use Statement::{Begin, Commit, Explain, Rollback, Select};
-    !matches!(statement(text), Err(_) | Ok(Select(_) | Explain(_) | Begin { .. } | Commit | Rollback))
+    use Statement::{Begin, Commit, Explain, Rollback, Savepoint, Select};
+    !matches!(statement(text), Err(_) | Ok(Select(_) | Explain(_) | Begin { .. } | Commit | Rollback | Savepoint(..)))
 }
 
 pub fn is_rollback(text: &str) -> bool {

@@ -35,6 +35,7 @@ pub mod spell;
 mod split;
 mod syntax;
 mod total;
+mod write_check;
 mod write_plan;
 
 use std::sync::Arc;
@@ -63,6 +64,7 @@ pub use relation::Compound;
 pub use schema::Schema;
 pub use split::Splitter;
 pub use total::Total;
+pub use write_check::{Effects, Violation, WriteCheck, Writer};
 pub use write_plan::{ResolvedWrite, WritePlan};
 
 /// The version of the way in which a query becomes scans, which a saved answer records.
@@ -88,6 +90,15 @@ pub enum Command {
     },
     Commit,
     Rollback,
+    /// With the savepoint's name.
+    Savepoint(SavepointAction, String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SavepointAction {
+    Set,
+    Release,
+    RollBackTo,
 }
 
 impl Command {

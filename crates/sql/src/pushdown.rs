@@ -9,7 +9,7 @@ mod monotone;
 mod order;
 mod page;
 pub mod periods;
-mod spellings;
+pub mod spellings;
 mod totals;
 mod units;
 

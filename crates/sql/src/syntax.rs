@@ -30,6 +30,7 @@ pub enum Statement {
     Begin { is_read_only: bool },
     Commit,
     Rollback,
+    Savepoint(crate::SavepointAction, Name),
 }
 
 #[derive(Debug)]

@@ -23,10 +23,10 @@ use troth_model::{
 
 use crate::{Command, ErrorKind, Formula, Heading, Kind, Plan, Provenance, Source, SqlError, ValueError};
 
-pub(crate) use conflict::{Assignment, DoUpdate, OnConflict};
+pub(crate) use conflict::{Assignment, DoUpdate, Holders, OnConflict};
 
 /// The hidden columns, and then the declared ones.
-type Row = Vec<Value>;
+pub(crate) type Row = Vec<Value>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WritePlan {
@@ -200,20 +200,10 @@ impl WritePlan {
         }
     }
 
-    /// A query for whole rows, which shows each cell as it is stored.
     fn reading(&self, condition: Condition, versions: Versions) -> Plan {
-        let mut source = Source::new(self.table_id, &self.table, 0);
-        source.scan.rows = Some(Rows { order: Order::total([], &self.table, versions), limit: None });
-        (source.scan.condition, source.scan.versions) = (condition, versions);
-        source.reads_versions = self.reads_old_versions();
-        let heading = |column: &Column| Heading { name: column.name.clone(), kind: Kind::INTEGER };
-        Plan {
-            outputs: source.slots.clone().map(Formula::Slot).collect(),
-            headings: self.table.columns.iter().map(heading).collect(),
-            sources: vec![source],
-            labels_as_text: self.labels_as_text.clone(),
-            ..Plan::EMPTY
-        }
+        let mut plan = whole_rows(self.table_id, &self.table, condition, versions);
+        plan.sources[0].reads_versions = self.reads_old_versions();
+        Plan { labels_as_text: self.labels_as_text.clone(), ..plan }
     }
 
     /// A value that depends on the block's time is left NULL, unless that is foreseen.
@@ -258,16 +248,30 @@ impl WritePlan {
     );
 }
 
+/// A query for whole rows, which shows each cell as it is stored.
+pub(crate) fn whole_rows(id: TableId, table: &Table, condition: Condition, versions: Versions) -> Plan {
+    let mut source = Source::new(id, table, 0);
+    source.scan.rows = Some(Rows { order: Order::total([], table, versions), limit: None });
+    (source.scan.condition, source.scan.versions) = (condition, versions);
+    let heading = |column: &Column| Heading { name: column.name.clone(), kind: Kind::INTEGER };
+    Plan {
+        outputs: source.slots.clone().map(Formula::Slot).collect(),
+        headings: table.columns.iter().map(heading).collect(),
+        sources: vec![source],
+        ..Plan::EMPTY
+    }
+}
+
 fn reads(formula: &Formula, column: ColumnId) -> bool {
     !formula.reads_only(&|slot| slot != column.index())
 }
 
-fn with_hidden(declared: &[Value]) -> Row {
+pub(crate) fn with_hidden(declared: &[Value]) -> Row {
     [&[const { Value::Null }; ColumnId::HIDDEN], declared].concat()
 }
 
-/// The reverse of how [`WritePlan::reading`] shows rows.
-fn as_rows(shown: Vec<Vec<Datum>>) -> Vec<Row> {
+/// The reverse of how [`whole_rows`] shows rows.
+pub(crate) fn as_rows(shown: Vec<Vec<Datum>>) -> Vec<Row> {
     let value = |datum| match datum {
         Datum::Integer(n) => Value::Int(n as i64),
         Datum::Bytes(bytes) => Value::Bytes(bytes),

@@ -20,7 +20,9 @@ mod reader;
 mod row;
 mod steps;
 
-use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Statement, Undefined};
+use std::sync::Arc;
+
+use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Reason, Statement, Undefined};
 use troth_sql::{ErrorKind, Heading, Plan, SqlError, ValueError};
 
 pub(crate) use self::handover::is_order_of_an_index;
@@ -90,6 +92,9 @@ pub enum AnswerError {
     TooLargeToCompute(usize),
     #[error(transparent)]
     Unforeseen(#[from] Unforeseen),
+    /// The proven rows show that a write of a transaction breaks the schema.
+    #[error("{0}")]
+    Violation(Arc<Reason>),
     /// The statement is not valid under the catalogue that a reply has proven.
     #[error(transparent)]
     Sql(Box<SqlError>),
@@ -278,7 +283,11 @@ impl Answer {
         let keeps_every_row = self.plan.sources.len() == 1 && self.plan.limit.is_none();
         let bytes = self.groups.bytes() + if keeps_every_row { self.output.bytes() } else { 0 };
         let bytes = bytes + self.steps.as_ref().map_or(0, |steps| steps.bytes());
-        self.failure.is_some() && self.failure == self.own_budget().allow_memory(bytes).err()
+        // To compare errors by `==` would add the comparison of every `Reason` to a browser's first download.
+        matches!(
+            (&self.failure, self.own_budget().allow_memory(bytes)),
+            (Some(AnswerError::TooLarge(passed)), Err(AnswerError::TooLarge(budget))) if *passed == budget
+        )
     }
 
     /// Whether it has failed for the rows of one reply, so that smaller pages might have fitted.

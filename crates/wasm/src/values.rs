@@ -104,10 +104,7 @@ pub fn outcome(id: TransactionId, outcome: Outcome) -> JsValue {
         Outcome::Included { receipt, warrant: proven } => {
             fields.extend([("height", receipt.version.height().0.into()), ("warrant", warrant(&proven))]);
             fields.extend(receipt.proposal.map(|id| ("proposal", id.to_string().into())));
-            if let Some(reason) = receipt.ending.reason() {
-                fields.extend([("reason", reason.to_string().into()), ("code", reason.code().into())]);
-                fields.extend(reason.constraint().map(|rule| ("constraint", rule.name.as_str().into())));
-            }
+            fields.extend(receipt.ending.reason().into_iter().flat_map(|reason| explained("reason", reason)));
             match receipt.ending {
                 Ending::Committed => "committed",
                 Ending::Aborted(_) => "aborted",
@@ -125,6 +122,21 @@ pub fn outcome(id: TransactionId, outcome: Outcome) -> JsValue {
     };
     fields.push(("status", status.into()));
     object(&fields)
+}
+
+/// The fields that say why a write was turned down. The one for people has this `name`.
+fn explained(name: &'static str, reason: &troth_model::Reason) -> Vec<(&'static str, JsValue)> {
+    let mut fields = vec![(name, reason.to_string().into()), ("code", reason.code().into())];
+    fields.extend(reason.constraint().map(|rule| ("constraint", rule.name.as_str().into())));
+    fields
+}
+
+/// It stays a function so that deferred.txt can name it.
+#[inline(never)]
+fn violation(reason: &troth_model::Reason) -> Thrown {
+    let mut fields = explained("message", reason);
+    fields.push(("kind", "rejected".into()));
+    Thrown(object(&fields))
 }
 
 pub fn invalid(why: impl Display) -> Thrown {
@@ -155,6 +167,7 @@ impl From<Error> for Thrown {
             }
             Error::Busy(_) => "busy",
             Error::Refused(_) => "refused",
+            Error::Answer(_) if let Some(reason) = error.violation() => return violation(reason),
             Error::Answer(_) => "invalid",
             Error::UnknownKey { .. } => "unknown-key",
             Error::OverQuota { .. } => "over-quota",

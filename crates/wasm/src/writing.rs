@@ -18,12 +18,21 @@ use wasm_bindgen::prelude::*;
 pub struct Draft {
     core: Core,
     draft: Rc<RefCell<troth_client::TransactionBuilder>>,
+    signer: PublicKey,
+    for_effect: bool,
 }
 
 #[wasm_bindgen]
 impl Core {
-    pub fn begin(&self) -> Draft {
-        Draft { core: self.clone(), draft: Rc::default() }
+    /// If it is run `for_effect`, its caller runs no query in it, and has no use for the rows of its writes.
+    pub fn begin(&self, signer: &str, for_effect: bool) -> Result<Draft, Thrown> {
+        let signer = PublicKey(hex::FromHex::from_hex(signer).map_err(|_| invalid("a public key is 64 hex digits"))?);
+        let mut draft = troth_client::TransactionBuilder::default();
+        draft.set_writer(troth_sql::Writer::new(signer));
+        if for_effect {
+            draft.skip_checks();
+        }
+        Ok(Draft { core: self.clone(), draft: Rc::new(draft.into()), signer, for_effect })
     }
 
     /// The id of a signed transaction, which must be of this network.
@@ -83,20 +92,18 @@ impl Core {
 
 #[wasm_bindgen]
 impl Draft {
-    /// Takes a write, or starts on a query. After an error the transaction cannot commit.
-    /// If it is run `for_effect`, the caller has no use for its rows.
+    /// Starts on a statement. After an error the transaction cannot commit, unless it is rolled back to a savepoint.
     pub async fn run(
         &self,
         sql: &str,
         parameters: Vec<JsValue>,
-        for_effect: bool,
         cancelled: Promise,
     ) -> Result<Option<Reading>, Thrown> {
         let light_client = &self.core.light_client;
         let run = async {
             let parameters = values::parameters(sql, parameters)?;
             let command = unless(cancelled, light_client.parse(sql, &parameters)).await??;
-            let command = if for_effect { command.for_effect() } else { command };
+            let command = if self.for_effect { command.for_effect() } else { command };
             self.draft.borrow_mut().run(command, &light_client.catalogue()).map_err(invalid)
         };
         let reading = run.await.inspect_err(|_| self.draft.borrow_mut().spoil())?;
@@ -104,17 +111,10 @@ impl Draft {
     }
 
     /// `sign` is given a message, and promises its signature.
-    pub async fn sign(
-        &self,
-        signer: &str,
-        sign: Function,
-        began_ms: f64,
-        cancelled: Promise,
-    ) -> Result<Vec<u8>, Thrown> {
-        let signer = PublicKey(hex::FromHex::from_hex(signer).map_err(|_| invalid("a public key is 64 hex digits"))?);
+    pub async fn sign(&self, sign: Function, began_ms: f64, cancelled: Promise) -> Result<Vec<u8>, Thrown> {
         let light_client = self.core.for_write_since(began_ms);
         let intent = self.draft.take().close().map_err(invalid)?;
-        let transaction = unless(cancelled, light_client.unsigned(signer, intent)).await??;
+        let transaction = unless(cancelled, light_client.unsigned(self.signer, intent)).await??;
         let promised =
             sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(&*transaction.message(light_client.network())))?;
         let signature = Uint8Array::new(&Settled::new(Promise::resolve(&promised)).await?).to_vec();

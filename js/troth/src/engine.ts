@@ -22,11 +22,17 @@ export interface Settings {
   strict: boolean;
 }
 
+/** A transaction, which the engine begins with its first statement. */
+interface DraftId {
+  handle: number;
+  signer: string;
+  /** Whether it only writes, so that its statements need not be checked or return rows. */
+  forEffect: boolean;
+}
+
 export interface Statement extends ReturnType<typeof Sql.spell> {
   /** The handle of the transaction that it is part of. */
-  draft?: number;
-  /** Whether the transaction has no use for its rows. */
-  forEffect?: boolean;
+  draft?: DraftId;
   /** The id of the transaction in which it has committed, if it is a write whose rows are wanted. */
   committedIn?: string;
   keepProof: boolean;
@@ -100,10 +106,10 @@ export class LocalEngine {
 
   /** Gives a query's first step, or nothing for a transaction's write. */
   async start(handle: number, statement: Statement, cancelled: Promise<void>): Promise<Step | undefined> {
-    const { text, parameters, draft, forEffect = false, committedIn, keepProof } = statement;
+    const { text, parameters, draft, committedIn, keepProof } = statement;
     if (draft !== undefined || committedIn !== undefined) await this.#loadWrites(cancelled);
     const reading = await (draft !== undefined
-      ? this.#draft(draft).run(text, parameters, forEffect, cancelled)
+      ? this.#draft(draft).run(text, parameters, cancelled)
       : committedIn !== undefined
         ? this.#core.returned(committedIn, text, parameters, cancelled)
         : this.#core.read(text, parameters, cancelled));
@@ -154,10 +160,10 @@ export class LocalEngine {
   }
 
   /** The write's timeout begins now. */
-  async sign(draft: number, key: Key, cancelled: Promise<void>): Promise<Uint8Array> {
+  async sign(draft: DraftId, key: Key, cancelled: Promise<void>): Promise<Uint8Array> {
     await this.#loadWrites(cancelled);
     const sign = (message: Uint8Array<ArrayBuffer>) => signWith(key, message);
-    return this.#draft(draft).sign(key.publicKey, sign, this.#host.steady(), cancelled);
+    return this.#draft(draft).sign(sign, this.#host.steady(), cancelled);
   }
 
   /** `elapsedMs` of its timeout have passed. `retryAfterMs` is there only if the transaction is worth trying anew. */
@@ -214,8 +220,8 @@ export class LocalEngine {
     return Promise.race([this.#instance.rest.load(), cancelled.then(giveUp)]);
   }
 
-  #draft(handle: number): Draft {
-    const draft = this.#drafts.get(handle) ?? this.#core.begin();
+  #draft({ handle, signer, forEffect }: DraftId): Draft {
+    const draft = this.#drafts.get(handle) ?? this.#core.begin(signer, forEffect);
     this.#drafts.set(handle, draft);
     return draft;
   }

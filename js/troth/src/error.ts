@@ -19,6 +19,8 @@ export type ErrorKind =
   | "busy"
   /** Every server lied, refused for good, or speaks another version. */
   | "refused"
+  /** A write of a transaction breaks the schema, as proven rows show. Nothing was sent. */
+  | "rejected"
   /** The servers signed two histories. The phone accepts nothing more. */
   | "fork"
   /** It is proven that no member has the key that signed. */
@@ -43,6 +45,9 @@ export class TrothError extends Error {
     readonly evidence?: string,
     /** Of a timeout that came at once, because the chain is proven to have stalled. */
     readonly stalled?: Stall,
+    /** Of a write that is rejected: what its outcome would have had, such as `unique_violation`. */
+    readonly code?: string,
+    readonly constraint?: string,
   ) {
     super(message);
   }
@@ -51,9 +56,9 @@ export class TrothError extends Error {
 /** The core throws an error's bare fields. */
 export function fromCore(thrown: unknown): unknown {
   if (thrown instanceof Error || typeof thrown !== "object" || thrown === null || !("kind" in thrown)) return thrown;
-  const { kind, message, failures, evidence } = thrown as TrothError;
+  const { kind, message, failures, evidence, code, constraint } = thrown as TrothError;
   const { stalled } = thrown as { stalled?: Stall<PackedRows> };
-  return new TrothError(kind, message, failures, evidence, stalled && unpackStall(stalled));
+  return new TrothError(kind, message, failures, evidence, stalled && unpackStall(stalled), code, constraint);
 }
 
 function unpackStall({ rows, ...stall }: Stall<PackedRows>): Stall {

@@ -45,7 +45,7 @@ export async function* inPages<Row>(
   }
 }
 
-type StepOptions = QueryOptions & Pick<Statement, "draft" | "forEffect" | "committedIn">;
+type StepOptions = QueryOptions & Pick<Statement, "draft" | "committedIn">;
 
 async function allSteps(engine: Engine, statement: Sql, options: StepOptions): Promise<Step[]> {
   const taken = [];
@@ -57,8 +57,8 @@ async function allSteps(engine: Engine, statement: Sql, options: StepOptions): P
 const abandoned = new FinalizationRegistry<[Engine, number]>(([engine, handle]) => tell(engine.close(handle)));
 
 async function* steps(engine: Engine, statement: Sql, options: StepOptions) {
-  const { signal, draft, forEffect, committedIn, keepProof = false, onProgress } = options;
-  const spelt = { ...Sql.spell(statement), draft, forEffect, committedIn, keepProof };
+  const { signal, draft, committedIn, keepProof = false, onProgress } = options;
+  const spelt = { ...Sql.spell(statement), draft, committedIn, keepProof };
   const handle = newHandle();
   let step: Step | undefined;
   abandoned.register(spelt, [engine, handle], spelt);

@@ -3,12 +3,14 @@ import type { Engine } from "./engine.js";
 import { TrothError } from "./error.js";
 import type { Key } from "./key.js";
 import { inTransaction } from "./reading.js";
-import type { Sql } from "./sql.js";
+import { Sql } from "./sql.js";
 import type { AnyRow } from "./types.js";
+
+const ROLLBACK_TO = /^\s*rollback\s+(\w+\s+)?to\b/i;
 
 /** Its queries all show one height, together with its own writes. No server hears of those before it is whole. */
 export interface Transaction {
-  /** Gives the rows of a query, or of a write's `RETURNING`. After an error the transaction cannot commit. */
+  /** Gives the rows of a query, or of a write's `RETURNING`. After an error only `ROLLBACK TO` a savepoint can run. */
   run<Row = AnyRow>(statement: Sql): Promise<Row[]>;
 }
 
@@ -20,10 +22,10 @@ export async function drafted<T>(
   engine: Engine,
   { publicKey, secret }: Key,
   body: (transaction: Transaction) => T | Promise<T>,
-  options: { signal?: AbortSignal; forEffect?: boolean },
+  { signal, forEffect = false }: { signal?: AbortSignal; forEffect?: boolean },
 ): Promise<{ value: T; bytes: Uint8Array; began: number; checkWhole: () => void }> {
-  const draft = newHandle();
-  // Statements run one after another. The first error ends them all.
+  const draft = { handle: newHandle(), signer: publicKey, forEffect };
+  // Statements run one after another. An error ends them all, up to a rollback to a savepoint.
   let last: Promise<unknown> = Promise.resolve();
   let [isOpen, unfinished] = [true, 0];
   // Work that the body left running may have more to say, and half of a transfer must not commit.
@@ -34,7 +36,8 @@ export async function drafted<T>(
     run<Row>(statement: Sql) {
       unfinished++;
       if (!isOpen) return Promise.reject(new TrothError("invalid", "this transaction has ended"));
-      const rows = last.then(() => inTransaction<Row>(engine, statement, { ...options, draft }));
+      const ready = last.catch((error) => (ROLLBACK_TO.test(Sql.spell(statement).text) ? 0 : Promise.reject(error)));
+      const rows = ready.then(() => inTransaction<Row>(engine, statement, { signal, draft }));
       last = rows;
       const finish = () => unfinished--;
       rows.then(finish, finish);
@@ -50,11 +53,11 @@ export async function drafted<T>(
     checkWhole();
     await last;
     const began = performance.now();
-    const bytes = await callUnless(options.signal, (cancelled) => engine.sign(draft, { publicKey, secret }, cancelled));
+    const bytes = await callUnless(signal, (cancelled) => engine.sign(draft, { publicKey, secret }, cancelled));
     return { value, bytes, began, checkWhole };
   } finally {
     isOpen = false;
     await last.catch(() => {});
-    tell(engine.close(draft));
+    tell(engine.close(draft.handle));
   }
 }

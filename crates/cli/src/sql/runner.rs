@@ -21,7 +21,7 @@ use troth_client::{
     Action, Error, Invalid, LightClient, Outcome, PagedQuery, Session, TransactionBody, Unsent, Warrant,
 };
 use troth_model::{Catalogue, Datum, Ending, Hash, Height, SecretKey, TransactionId};
-use troth_sql::WritePlan;
+use troth_sql::{WritePlan, Writer};
 
 const NO_KEY: &str = "a write must be signed; give a member's key with --key FILE";
 const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
@@ -29,9 +29,9 @@ const TAKEN_FOR_BEGIN: &str = "Taken for a BEGIN: nothing commits until this tra
 
 pub struct Runner {
     pub format: Format,
-    pub key: Option<SecretKey>,
     pub parameters: Vec<String>,
     pub archive: Option<Archive>,
+    key: Option<SecretKey>,
     light_client: LightClient,
     session: Session,
     /// The rows that the last write returns. They are read once its outcome has been reported.
@@ -49,6 +49,16 @@ impl Runner {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let (key, parameters, archive, session, returning, waited, ctrl_c) = Default::default();
         Ok(Self { format, key, parameters, archive, light_client, session, returning, waited, runtime, ctrl_c })
+    }
+
+    /// Call it before the first statement.
+    pub fn sign_with(&mut self, key: SecretKey) {
+        (self.session, self.key) = (Session::of_writer(Writer::new(key.public())), Some(key));
+    }
+
+    /// Call it after [`Self::sign_with`], and before the first statement.
+    pub fn defer_checks(&mut self) {
+        self.session = Session::without_checks();
     }
 
     /// From now on Ctrl-C cancels a statement. Any that came before this call is forgotten.
@@ -163,7 +173,9 @@ impl Runner {
         let mut sheet = None;
         let mut draft = match &self.archive {
             Some(_) if reading.is_write() => {
-                show::note("These rows are not saved: only a query's can be.");
+                if !reading.columns().is_empty() {
+                    show::note("These rows are not saved: only a query's can be.");
+                }
                 None
             }
             Some(archive) => Some(archive.draft(

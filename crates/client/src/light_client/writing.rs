@@ -16,6 +16,7 @@ impl<D: Platform> LightClientOn<D> {
     /// The transaction of one write with `ON CONFLICT` or `RETURNING`. This reads whatever the write depends on.
     pub async fn resolve(&self, plan: &WritePlan) -> Result<TransactionBody, Unsent> {
         let mut builder = TransactionBuilder::default();
+        builder.skip_checks();
         if let Some(mut reading) = builder.run(plan.for_effect(), &self.catalogue())? {
             self.complete(&mut reading).await?;
             builder.finish(reading);

@@ -3,6 +3,7 @@
 use super::LightClient;
 use crate::{Outcome, TransactionBuilder, Unsent};
 use troth_model::{Datum, Height, SecretKey};
+use troth_sql::Writer;
 
 /// An open transaction. Dropping it rolls it back: no server has heard of its writes.
 #[derive(Debug)]
@@ -35,10 +36,12 @@ impl LightClient {
         tries_max: u32,
         mut body: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
     ) -> Result<Transacted<T>, E> {
+        let writer = Writer::new(key.public());
         let mut tries = 0;
         loop {
             tries += 1;
             let mut transaction = self.begin();
+            transaction.draft.set_writer(writer.clone());
             let value = body(&mut transaction).await?;
             let outcome = transaction.commit(key).await?;
             match self.wait_before_retry(&outcome).filter(|_| tries < tries_max) {
@@ -51,7 +54,7 @@ impl LightClient {
 
 impl Transaction<'_> {
     /// Runs one statement, and returns its rows: none, if it is a write. The transaction cannot commit after an error,
-    /// or if the future is dropped before it has ended.
+    /// unless it is rolled back to a savepoint. Nor can it if the future is dropped before it has ended.
     pub fn run(&mut self, sql: &str, parameters: &[Datum]) -> impl Future<Output = Result<Vec<Vec<Datum>>, Unsent>> {
         // This is counted outside the future, which `select!` may drop without ever polling it.
         self.unfinished += 1;
@@ -70,6 +73,11 @@ impl Transaction<'_> {
         let rows = self.light_client.complete(&mut reading).await?;
         self.draft.finish(reading);
         Ok(rows)
+    }
+
+    /// See [`TransactionBuilder::skip_checks`].
+    pub fn skip_checks(&mut self) {
+        self.draft.skip_checks();
     }
 
     /// The height that it reads, once it has.

@@ -37,6 +37,14 @@ enum Stage {
     Committed(Version),
 }
 
+impl PlannedWrite {
+    /// What it adds to a transaction, once that is known.
+    pub fn statements(&self, takes_guarded: bool) -> Option<&[Statement]> {
+        let Stage::Resolved { statements, guarded, .. } = &self.stage else { return None };
+        Some(guarded.as_ref().filter(|_| takes_guarded).unwrap_or(statements))
+    }
+}
+
 impl PagedQuery {
     /// The rows of `RETURNING`, for a write that has committed as `version`.
     pub fn returned_by(plan: Arc<WritePlan>, version: Version) -> Self {
@@ -89,7 +97,7 @@ impl PagedQuery {
     }
 
     pub fn is_write(&self) -> bool {
-        self.write.is_some()
+        self.write.is_some() || self.check.is_some()
     }
 
     /// Whether its transaction must report what it has read.
@@ -130,14 +138,20 @@ impl PagedQuery {
         let reads = self.reads().expect("it is a complete query of a transaction");
         let ranges = Vec::from_iter(plan.ids_above(greatest as i64));
         let stage = Stage::Unresolved { last_id: greatest + i128::from(inserted) };
+        self.go_on_with(next.pinned_at(reads.height).for_write(plan, stage));
+        self.write.as_mut().expect("it has just been set").ranges = ranges;
+    }
+
+    /// Makes `next` the following query of the same statement.
+    pub(super) fn go_on_with(&mut self, next: Self) {
         *self = Self {
             warrant: self.warrant.take(),
             pinned_date: self.shared.dated,
             has_fixed_columns: self.has_fixed_columns,
             earlier_writes: self.earlier_writes.take(),
-            ..next.pinned_at(reads.height).for_write(plan, stage)
+            check: self.check.take(),
+            ..next
         };
-        self.write.as_mut().expect("it has just been set").ranges = ranges;
     }
 
     /// Call it after each reply. It stays a function so that crates/wasm/deferred.txt can name it.

@@ -1,8 +1,12 @@
 //! An open transaction. It is gathered here, and no server hears of its writes before it is whole.
 
-use crate::{Invalid, PagedQuery, Warrant};
-use troth_model::{Catalogue, Guard, Height, Reads, Statement, Timestamp};
-use troth_sql::{Command, WritePlan};
+use crate::{
+    Invalid, PagedQuery, Warrant,
+    paging::{CheckSetup, FailedReads},
+};
+use std::mem;
+use troth_model::{Catalogue, Condition, Guard, Height, Moment, Range, Reads, Statement, TableId, Timestamp};
+use troth_sql::{Command, Effects, SavepointAction, WritePlan, Writer};
 
 /// What is to be signed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -11,7 +15,8 @@ pub struct TransactionBody {
     pub statements: Vec<Statement>,
 }
 
-/// Its reads all show one height, that of the first, together with its own writes.
+/// Its statements all see one height, that of the first, together with its own writes. Each write is held to the schema at that
+/// height, by a [`troth_sql::WriteCheck`].
 #[derive(Debug, Default)]
 pub struct TransactionBuilder {
     intent: TransactionBody,
@@ -24,6 +29,24 @@ pub struct TransactionBuilder {
     reports_reads: bool,
     /// The date of the state that it reads.
     date: Option<Timestamp>,
+    /// The height of that state.
+    height: Option<Height>,
+    skips_checks: bool,
+    effects: Effects,
+    writer: Option<Writer>,
+    savepoints: Vec<Savepoint>,
+    /// What the failure of the reading that is out would tell of: these rows if its check fails, and else these whole tables.
+    failed_reads: FailedReads,
+    tables_at_risk: Vec<TableId>,
+}
+
+/// What was read after it still counts after a rollback, since the caller has seen that.
+#[derive(Debug)]
+struct Savepoint {
+    name: String,
+    statements: usize,
+    effects: usize,
+    was_spoiled: bool,
 }
 
 impl TransactionBuilder {
@@ -31,64 +54,189 @@ impl TransactionBuilder {
         Self { is_read_only, ..Self::default() }
     }
 
-    /// Takes a write, or starts on a query. A write with `ON CONFLICT` or `RETURNING` is run as a query is.
+    /// Goes on from writes that have these `effects`. See [`Self::add_checked`].
+    pub fn after(effects: Effects) -> Self {
+        Self { effects, ..Self::default() }
+    }
+
+    /// Names the key that will sign it. Otherwise only validators check `OWNED BY`.
+    pub fn set_writer(&mut self, writer: Writer) {
+        self.writer = Some(writer);
+    }
+
+    /// Leaves the schema's rules to validators, so that a plain write asks no server. It is for a caller that runs no query.
+    pub fn skip_checks(&mut self) {
+        self.skips_checks = true;
+    }
+
+    /// Adds statements whose effects it has been given.
+    pub fn add_checked(&mut self, statements: Vec<Statement>) {
+        self.intent.statements.extend(statements);
+    }
+
+    /// Takes a statement. A query gives a reading, and so does a write unless it needs no rows to be worked out and checked.
     /// Hand the reading to [`Self::finish`], or the transaction cannot commit.
     pub fn run(&mut self, command: Command, catalogue: &Catalogue) -> Result<Option<PagedQuery>, Invalid> {
-        self.is_spoiled |= std::mem::take(&mut self.is_reading);
-        let reading = match command {
-            Command::Write(_) | Command::PlannedWrite(_) if self.is_read_only => Err(Invalid::ReadOnly),
-            Command::Write(statements) => {
-                self.intent.statements.extend(statements);
-                return Ok(None);
-            }
-            Command::PlannedWrite(plan) => match plan.unforeseeable_column() {
-                Some(column) => Err(Invalid::Unforeseeable(column.into())),
-                None => {
-                    self.is_reading = true;
-                    return Ok(Some(PagedQuery::resolving(plan, self.height(), &self.intent.statements, catalogue)?));
-                }
-            },
-            Command::Select(plan) => Ok(PagedQuery::new(plan)),
-            Command::Explain(plan) => Ok(PagedQuery::explaining(plan, catalogue)),
-            Command::Begin { .. } => Err(Invalid::Nested),
-            Command::Commit | Command::Rollback => Err(Invalid::NotAStatement),
-        };
+        if self.is_reading {
+            self.note_failure();
+        }
         // If this fails, no reading comes back.
         self.is_reading = true;
-        Ok(Some(reading?.in_transaction(self.height(), &self.intent.statements, catalogue)?.as_old_as(self.date)))
+        (self.failed_reads, self.tables_at_risk) = Default::default();
+        let reading = match command {
+            Command::Write(_) | Command::PlannedWrite(_) if self.is_read_only => return Err(Invalid::ReadOnly),
+            Command::Write(statements) => self.write(statements, catalogue),
+            Command::PlannedWrite(plan) => {
+                plan.unforeseeable_column().map_or(Ok(()), |column| Err(Invalid::Unforeseeable(column.into())))?;
+                self.tables_at_risk.push(plan.table_id);
+                let reading = PagedQuery::resolving(plan, self.height, &self.intent.statements, catalogue)?;
+                Some(if self.skips_checks { reading } else { reading.then_checked(self.check_setup()) })
+            }
+            Command::Select(ref plan) | Command::Explain(ref plan) => {
+                let sources = plan.sources.iter().filter(|_| plan.as_of == Moment::Now);
+                self.tables_at_risk.extend(sources.map(|source| source.scan.table));
+                let reading = match command {
+                    Command::Select(plan) => PagedQuery::new(plan),
+                    _ => PagedQuery::explaining(plan.clone(), catalogue),
+                };
+                Some(reading.in_transaction(self.height, &self.intent.statements, catalogue)?.as_old_as(self.date))
+            }
+            Command::Savepoint(action, name) => self.savepoint(action, name, catalogue)?,
+            Command::Begin { .. } => return Err(Invalid::Nested),
+            Command::Commit | Command::Rollback => return Err(Invalid::NotAStatement),
+        };
+        self.is_reading = reading.is_some();
+        Ok(reading)
+    }
+
+    /// Its statements stay even if their check fails. The transaction can then go on only from a savepoint before them.
+    fn write(&mut self, statements: Vec<Statement>, catalogue: &Catalogue) -> Option<PagedQuery> {
+        self.intent.statements.extend_from_slice(&statements);
+        let writes_rows = statements.iter().any(|statement| statement.written_table().is_some());
+        if self.skips_checks || !writes_rows {
+            return None;
+        }
+        self.check(statements, self.height.is_none() && self.effects.writes() == 0, catalogue)
+    }
+
+    fn check(&mut self, statements: Vec<Statement>, needs_height: bool, catalogue: &Catalogue) -> Option<PagedQuery> {
+        let reading = PagedQuery::checking(statements, self.check_setup(), needs_height, catalogue);
+        let reading = reading.map_err(|effects| self.effects = effects).ok()?;
+        Some(self.height.into_iter().fold(reading, PagedQuery::pinned_at))
+    }
+
+    fn check_setup(&self) -> CheckSetup {
+        CheckSetup {
+            earlier: self.effects.clone(),
+            writer: self.writer.clone(),
+            failed_reads: self.failed_reads.clone(),
+            takes_guarded: self.takes_guarded(),
+        }
+    }
+
+    /// A transaction that reports any read aborts for each changed row that it overwrites, so guards would gain nothing.
+    fn takes_guarded(&self) -> bool {
+        !self.reports_reads && self.intent.statements.len() <= WritePlan::GUARDED_ROWS_MAX
+    }
+
+    /// An error names no height, so a savepoint fixes one for the errors after it.
+    fn savepoint(
+        &mut self,
+        action: SavepointAction,
+        name: String,
+        catalogue: &Catalogue,
+    ) -> Result<Option<PagedQuery>, Invalid> {
+        if action == SavepointAction::Set {
+            let (statements, effects) = (self.intent.statements.len(), self.effects.writes());
+            self.savepoints.push(Savepoint { name, statements, effects, was_spoiled: self.is_spoiled });
+            return Ok(self.check(Vec::new(), self.height.is_none(), catalogue));
+        }
+        let place = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
+        let place = place.ok_or(Invalid::NoSavepoint(name))?;
+        let Savepoint { statements, effects, was_spoiled, .. } = self.savepoints[place];
+        if action == SavepointAction::RollBackTo {
+            self.intent.statements.truncate(statements);
+            self.effects.truncate(effects);
+            self.is_spoiled = was_spoiled || self.height.is_none();
+            self.savepoints.truncate(place + 1);
+        } else if !self.is_spoiled {
+            self.savepoints.truncate(place);
+        }
+        Ok(None)
+    }
+
+    /// After a savepoint the caller can go on from an error, such as a duplicate key, that told it about the rows.
+    fn note_failure(&mut self) {
+        self.is_spoiled = true;
+        let whole = |&table| Range { table, condition: Condition::TRUE, last: None };
+        let ranges = match self.failed_reads.get() {
+            Some(reads) => reads.ranges.clone(),
+            None => self.tables_at_risk.iter().map(whole).collect(),
+        };
+        if let Some(height) = self.height.filter(|_| !ranges.is_empty()) {
+            self.reports_reads = true;
+            self.note_reads(height, ranges);
+        }
+    }
+
+    fn note_reads(&mut self, height: Height, ranges: Vec<Range>) {
+        let reads = self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() });
+        for range in ranges {
+            if !reads.ranges.contains(&range) {
+                reads.ranges.push(range);
+            }
+        }
     }
 
     /// Notes what a complete reading depended on, and what it writes.
     pub fn finish(&mut self, mut reading: PagedQuery) -> Warrant {
         let (schema_ranges, counts_as_read) = (reading.schema_ranges(), reading.counts_as_read());
-        // A transaction that reports any read aborts for each changed row that it overwrites, so guards would gain nothing.
-        let has_room = !self.reports_reads && self.intent.statements.len() <= WritePlan::GUARDED_ROWS_MAX;
-        let guarded = reading.take_guarded().filter(|_| has_room);
+        let guarded = reading.take_guarded().filter(|_| self.takes_guarded());
         let (is_guarded, write) = (guarded.is_some(), reading.take_write());
         self.is_spoiled |= write.is_none();
         let (statements, earlier_ranges) = write.unwrap_or_default();
+        if reading.is_write() {
+            self.fix_height(reading.warrant().map(|warrant| warrant.as_of), reading.date());
+            let effects = reading.take_effects();
+            self.is_spoiled |= effects.is_none();
+            self.effects = effects.unwrap_or_else(|| mem::take(&mut self.effects));
+        }
         if let Some(Reads { height, ranges }) = reading.reads().filter(|_| counts_as_read) {
-            let reads = self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() });
-            self.date = self.date.or(reading.date());
-            self.is_spoiled |= reads.height != height;
+            self.fix_height(Some(height), reading.date());
             self.reports_reads |= !is_guarded;
             for range in schema_ranges.iter().filter(|_| is_guarded) {
                 self.intent.statements.push(Statement::Guard(Guard::of_no_new_row(range, height)));
             }
-            for range in earlier_ranges.into_iter().chain(ranges).chain(schema_ranges) {
-                if !reads.ranges.contains(&range) {
-                    reads.ranges.push(range);
-                }
-            }
+            self.note_reads(height, [earlier_ranges, ranges, schema_ranges].concat());
         }
         self.intent.statements.extend(guarded.unwrap_or(statements));
         self.is_reading = false;
         reading.finish()
     }
 
-    /// The height that it reads, once it has.
+    fn fix_height(&mut self, height: Option<Height>, date: Option<Timestamp>) {
+        (self.height, self.date) = (self.height.or(height), self.date.or(date));
+        self.is_spoiled |= self.height != height;
+    }
+
+    /// The height that it sees, once a statement has fixed that.
     pub fn height(&self) -> Option<Height> {
-        self.intent.reads.as_ref().map(|reads| reads.height)
+        self.height
+    }
+
+    /// What its writes have done to rows.
+    pub fn effects(&self) -> &Effects {
+        &self.effects
+    }
+
+    /// The rows that show why its last write has failed its check, if that has.
+    pub fn failed_reads(&self) -> Option<&Reads> {
+        self.failed_reads.get()
+    }
+
+    /// Whether it cannot commit, unless it is rolled back to a savepoint.
+    pub fn has_failed(&self) -> bool {
+        self.is_spoiled || self.is_reading
     }
 
     /// Has its upserts report their reads, where guards would otherwise do.
@@ -103,7 +251,7 @@ impl TransactionBuilder {
 
     pub fn close(mut self) -> Result<TransactionBody, Invalid> {
         self.intent.reads.take_if(|_| !self.reports_reads);
-        if self.is_spoiled || self.is_reading { Err(Invalid::Spoiled) } else { Ok(self.intent) }
+        if self.has_failed() { Err(Invalid::Spoiled) } else { Ok(self.intent) }
     }
 }
 

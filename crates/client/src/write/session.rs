@@ -6,7 +6,7 @@
 use crate::{Invalid, PagedQuery, TransactionBody, TransactionBuilder, Warrant};
 use std::sync::Arc;
 use troth_model::{Catalogue, Datum, Height};
-use troth_sql::{Boundary, Command, Sql, WritePlan};
+use troth_sql::{Boundary, Command, Sql, WritePlan, Writer};
 
 /// A sequence of statements from one user.
 #[derive(Debug, Default)]
@@ -14,6 +14,8 @@ pub struct Session {
     open: Option<TransactionBuilder>,
     /// How many refused `BEGIN`s inside the open transaction still await their `COMMIT`.
     nested: usize,
+    writer: Option<Writer>,
+    skips_checks: bool,
 }
 
 /// What a statement leaves to be done.
@@ -30,6 +32,16 @@ pub enum Action {
 }
 
 impl Session {
+    /// See [`TransactionBuilder::set_writer`].
+    pub fn of_writer(writer: Writer) -> Self {
+        Self { writer: Some(writer), ..Self::default() }
+    }
+
+    /// See [`TransactionBuilder::skip_checks`].
+    pub fn without_checks() -> Self {
+        Self { skips_checks: true, ..Self::default() }
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         self.open.is_some()
     }
@@ -56,11 +68,15 @@ impl Session {
             }
             (Command::Commit, open) => Action::Commit(open.take().ok_or(Invalid::NotBegun)?.close()?),
             (Command::Rollback, _) => {
-                *self = Self::default();
+                (self.open, self.nested) = (None, 0);
                 Action::Nothing
             }
             (Command::Begin { is_read_only }, open @ None) => {
-                *open = Some(TransactionBuilder::new(is_read_only));
+                let draft = open.insert(TransactionBuilder::new(is_read_only));
+                self.writer.clone().into_iter().for_each(|writer| draft.set_writer(writer));
+                if self.skips_checks {
+                    draft.skip_checks();
+                }
                 Action::Nothing
             }
             (Command::Begin { .. }, Some(_)) => {
@@ -68,6 +84,10 @@ impl Session {
                 return Err(Invalid::Nested);
             }
             (command, Some(draft)) => draft.run(command, catalogue)?.map_or(Action::Nothing, read),
+            (Command::Savepoint(..), None) => {
+                self.refuse(text);
+                return Err(Invalid::SavepointOutside);
+            }
             (Command::Select(plan), None) => read(PagedQuery::new(plan)),
             (Command::Explain(plan), None) => read(PagedQuery::explaining(plan, catalogue)),
             (Command::Write(statements), None) => Action::Commit(statements.into()),

@@ -8,8 +8,8 @@ use super::{
 use crate::choose::Sought;
 use std::{borrow::Cow, collections::BTreeMap};
 use troth_model::{
-    Catalogue, Cell, Column, ColumnId, Condition, Decimal, Domain, Era, Figure, Hash, Header, Measure, Reason, Table,
-    TableId, Tally, Timestamp, Type, Uuid, Value, digest, reason::Name, row::Cells, wire,
+    Catalogue, Column, ColumnId, Condition, Decimal, Domain, Era, Figure, Hash, Header, Measure, Reason, Table,
+    TableId, Tally, Type, Uuid, Value, digest, reason::Name, wire,
 };
 
 /// The work of drawing one value, and of copying its row.
@@ -69,14 +69,6 @@ pub fn filled<'r>(tables: &mut Tables, id: TableId, rows: &'r [Vec<Value>]) -> R
         }
     }
     Ok(filled)
-}
-
-/// `row` with the block's time in the column [`ColumnId::NOW`].
-pub fn with_time<'a>(row: &[Cell<'a>], now: Option<Timestamp>) -> Cells<'a> {
-    let mut row = Cells::from_slice(row);
-    row.resize(ColumnId::NOW.index(), Cell::Null);
-    row.push(now.map_or(Cell::Null, |now| Cell::Int(now.int())));
-    row
 }
 
 /// A value that does not fit its column is left for the column to refuse.

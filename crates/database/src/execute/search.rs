@@ -71,7 +71,9 @@ impl Search<'_> {
                 Met::Subtree(summary) if condition.judge(summary) == Match::None => Next::Pass,
                 Met::Subtree(_) => Next::Open,
                 Met::Row(bytes, row) => {
-                    found.extend(rules::is_selected(table, condition, row)?.then(|| bytes.into()));
+                    found.extend(
+                        rules::is_selected(table, condition, row).map_err(Failure::Rejected)?.then(|| bytes.into()),
+                    );
                     if found.len() < most { Next::Pass } else { Next::Stop }
                 }
             })
@@ -161,7 +163,9 @@ impl Search<'_> {
                     }
                     _ => return Ok(Next::Open),
                 },
-                Met::Row(_, row) => rules::is_selected(table, condition, row)?.then(|| totals.of_row(row)),
+                Met::Row(_, row) => {
+                    rules::is_selected(table, condition, row).map_err(Failure::Rejected)?.then(|| totals.of_row(row))
+                }
             };
             more.into_iter().for_each(|(_, more)| all.merge(more));
             Ok(Next::Pass)

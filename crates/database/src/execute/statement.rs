@@ -70,7 +70,7 @@ impl<'a> Run<'_, 'a> {
             }
             Statement::Update { table: id, set, condition } => {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
-                rules::may_update(table, set)?;
+                rules::may_update(table, set).map_err(Failure::Rejected)?;
                 let price: Price = set.iter().map(|(_, value)| Price::of_expression(value)).sum();
                 self.tables.work.charge(old.iter().map(|bytes| price.per_row(bytes.len())).sum())?;
                 let now = self.tables.now().filter(|_| set.iter().any(|(_, value)| value.mentions(ColumnId::NOW)));
@@ -80,7 +80,7 @@ impl<'a> Run<'_, 'a> {
             }
             Statement::Delete { table: id, condition } => {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
-                rules::may_delete(table)?;
+                rules::may_delete(table).map_err(Failure::Rejected)?;
                 self.replace(*id, &old, &[])
             }
             Statement::Guard(guard) => claims::check_guard(self.tables, guard),
@@ -159,7 +159,7 @@ fn updated<'a>(
 ) -> Result<Cells<'a>, Failure> {
     let old = row::decode(table, bytes)?;
     let mut new = old.clone();
-    let old = if now.is_some() { generate::with_time(&old, now) } else { old };
+    let old = if now.is_some() { rules::with_time(&old, now) } else { old };
     new[ColumnId::SINCE.index()] = since;
     for (id, value) in set {
         let Some(column) =

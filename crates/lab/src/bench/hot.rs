@@ -162,6 +162,8 @@ impl HotFund {
 
     /// Says whether it wrote anything.
     async fn attempt(&self, tx: &mut Transaction<'_>, id: u64, is_payment: bool) -> Result<bool, Unsent> {
+        // No query follows the write.
+        tx.skip_checks();
         if is_payment && self.way == Way::Guard {
             tx.run(&format!("ASSERT ({BALANCE}{FUND}) >= {AMOUNT}"), &[]).await?;
         } else if is_payment && self.way == Way::ReadThenWrite {

@@ -141,7 +141,7 @@ impl Shared {
 
     /// `None` if it was never signed.
     async fn transact(&self, witness: &Witness, script: Script) -> Option<SignedTransaction> {
-        let (mut session, mut found, mut ranges) = (Session::default(), Vec::new(), Vec::new());
+        let (mut session, mut found, mut ranges) = (Session::without_checks(), Vec::new(), Vec::new());
         session.read("BEGIN", &[], &witness.phone.catalogue()).expect("no transaction is open");
         let mut read_height = None;
         for lookup in &script.reads {

@@ -234,6 +234,13 @@ impl Table {
         })
     }
 
+    /// The table with the rules that a write is held to. An unchecked one binds new rows as soon as it can be enforced.
+    #[must_use]
+    pub fn as_enforced(&self) -> Self {
+        let binding = self.unchecked_rules.iter().filter(|rule| self.can_enforce(&rule.kind));
+        Self { rules: self.rules.iter().chain(binding).cloned().collect(), unchecked_rules: Vec::new(), ..self.clone() }
+    }
+
     /// The rules, and then those that are still unchecked.
     pub fn all_rules(&self) -> impl Iterator<Item = &Rule> {
         self.rules.iter().chain(&self.unchecked_rules)

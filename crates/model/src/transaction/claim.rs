@@ -50,11 +50,6 @@ impl Guard {
         let is_new = Condition::Compare(ColumnId::SINCE, Comparison::Greater, Version::end_of(height).0.into());
         Self::of_count(range.table, Condition::And(vec![range.condition.clone(), is_new]), 0)
     }
-
-    /// It never holds, so a transaction that ends in it shows whether its writes would commit, and stores nothing.
-    pub fn of_dry_run(table: TableId) -> Self {
-        Self::of_count(table, Condition::Or(Vec::new()), Self::COUNT_MAX)
-    }
 }
 
 /// A rule that the claim is true of each group of a table's rows, after every transaction that touches the group.

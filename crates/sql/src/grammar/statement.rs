@@ -4,12 +4,14 @@ use winnow::Parser;
 use winnow::combinator::{alt, opt, preceded};
 
 use super::expression::{sum, value};
+use super::from::checked_alias;
 use super::governance::{governance, revoked_vote};
 use super::query::{filter, item, query};
 use super::scope::{alter_key, scope};
 use super::{
     Input, Parsed, bracketed, column_name, column_names, eat, list, name, need, next, since, symbol, table_name,
 };
+use crate::SavepointAction;
 use crate::syntax::{Assigned, ConflictTarget, Delete, Insert, Item, Name, OnConflict, Statement, Update};
 
 pub fn statement(input: &mut Input) -> Parsed<Statement> {
@@ -35,9 +37,24 @@ fn other_than_select(input: &mut Input) -> Parsed<Statement> {
         )),
         preceded((alt(("begin", "start")), noise()), transaction_modes),
         (alt(("commit", "end")), noise()).map(|_| Statement::Commit),
+        savepoint,
         (alt(("rollback", "abort")), noise()).map(|_| Statement::Rollback),
     ))
     .parse_next(input)
+}
+
+fn savepoint(input: &mut Input) -> Parsed<Statement> {
+    let action = if eat(input, "savepoint") {
+        SavepointAction::Set
+    } else {
+        let rollback = ("rollback", opt(alt(("transaction", "work"))), "to");
+        let action: Parsed<_> =
+            alt(("release".value(SavepointAction::Release), rollback.value(SavepointAction::RollBackTo)))
+                .parse_next(input);
+        action.inspect(|_| _ = eat(input, "savepoint"))?
+    };
+    let name = need(name, "the name of a savepoint").parse_next(input)?;
+    Ok(Statement::Savepoint(action, checked_alias(input, Some(name))?.expect("it returns the name")))
 }
 
 /// Every transaction is serializable, which satisfies any isolation level. So only the access mode matters.

@@ -29,6 +29,7 @@ pub fn print(report: Report) -> io::Result<()> {
             ("headers", json!([fork.earlier().hash(), fork.later().hash()])),
             ("signers", json!(fork.signers_of_both())),
         ],
+        Report::Violation(reason) => vec![("reason", json!(reason.to_string())), ("code", json!(reason.code()))],
         Report::Expired { id, .. } => vec![("id", json!(id.to_string()))],
         Report::Unknown { id, reason } => vec![("id", json!(id.to_string())), ("reason", json!(reason))],
         Report::Invalid { reason, .. } | Report::Refused { reason } | Report::Timeout { reason } => {

@@ -7,7 +7,7 @@ use std::{
     io::{self, Write},
 };
 use troth_client::{Error, Stall, Warrant};
-use troth_model::{Ending, Hash, Receipt, TransactionId};
+use troth_model::{Ending, Hash, Reason, Receipt, TransactionId};
 use troth_sql::SqlError;
 use troth_verify::{AnswerError, Fork};
 
@@ -25,6 +25,8 @@ pub enum Report {
         /// The hash of the header at the receipt's height, which may be older than the one that proved it.
         block: Option<Hash>,
     },
+    /// A write of a transaction breaks the schema. Its status is `rejected`, since a commit would have ended in that.
+    Violation(Reason),
     Expired {
         id: TransactionId,
     },
@@ -82,6 +84,7 @@ Exit codes, of which the highest counts:
                 Ending::Aborted(_) => "aborted",
                 Ending::Rejected(_) => "rejected",
             },
+            Self::Violation(_) => "rejected",
             Self::Expired { .. } => "expired",
             Self::Unknown { .. } => "unknown",
             Self::Invalid { .. } => "invalid",
@@ -97,7 +100,7 @@ Exit codes, of which the highest counts:
             Self::Verified { .. } | Self::Ok | Self::Fork(_) => 0,
             Self::Included { receipt, .. } if receipt.ending == Ending::Committed => 0,
             Self::Invalid { .. } => 1,
-            Self::Included { .. } | Self::Expired { .. } => 3,
+            Self::Included { .. } | Self::Violation(_) | Self::Expired { .. } => 3,
             Self::Unknown { .. } | Self::Timeout { .. } | Self::Stalled { .. } | Self::Cancelled => 4,
             Self::Refused { .. } => 5,
         }
@@ -146,6 +149,7 @@ Exit codes, of which the highest counts:
                     }
                 }
             }
+            Self::Violation(reason) => format!("{}\nNothing was sent", inert(&reason.to_string())),
             Self::Expired { id } => {
                 format!("no block includes transaction {id}, and none ever can; it is safe to redo")
             }
@@ -168,6 +172,7 @@ impl From<Error> for Report {
         match error {
             Error::Timeout(_) | Error::Late(_) => Self::Timeout { reason },
             Error::Stalled(stall) => Self::Stalled { reason, stall },
+            Error::Answer(AnswerError::Violation(reason)) => Self::Violation((*reason).clone()),
             Error::Answer(AnswerError::Unforeseen(_) | AnswerError::Sql(_)) => Self::invalid(reason),
             _ => Self::Refused { reason },
         }

@@ -25,6 +25,7 @@ impl TestChain {
             Action::Read(reading) => *reading,
             Action::Write(plan) => {
                 let mut builder = TransactionBuilder::default();
+                builder.skip_checks();
                 if let Some(mut reading) = builder.run(plan.for_effect(), self.catalogue())? {
                     self.complete(&mut reading)?;
                     builder.finish(reading);
@@ -33,7 +34,9 @@ impl TestChain {
             }
         };
         let rows = self.complete(&mut reading)?;
-        Ok(Ran::Rows { rows, as_of: session.finish(reading).as_of })
+        let is_only_a_check = reading.is_write() && reading.rows_written().is_none();
+        let as_of = session.finish(reading).as_of;
+        Ok(if is_only_a_check { Ran::Nothing } else { Ran::Rows { rows, as_of } })
     }
 
     /// Answers all that `reading` asks, and returns its rows.

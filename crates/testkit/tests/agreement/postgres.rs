@@ -3,6 +3,7 @@
 //! `TROTH_STATEMENTS` sets how many to run, and `TROTH_SEED` the first seed.
 
 mod oracle;
+mod transactions;
 
 use crate::setting;
 use oracle::{Answer, Counts, Engine, Failure, Outcome, Server, Statement, oid};
@@ -11,11 +12,11 @@ use std::{
     sync::{Arc, Mutex},
     thread,
 };
-use troth_client::{PagedQuery, TransactionBody, TransactionBuilder};
+use troth_client::{Invalid, PagedQuery, Session, TransactionBody, TransactionBuilder};
 use troth_model::{Datum, Ending, Type, Version};
-use troth_sql::{Command, Constants, Heading, Kind, Plan, Schema, SqlError, WritePlan};
-use troth_testkit::TestChain;
-use troth_verify::AnswerBudget;
+use troth_sql::{Command, Constants, ErrorKind, Heading, Kind, Plan, Schema, SqlError, WritePlan, Writer};
+use troth_testkit::{Ran, TestChain};
+use troth_verify::{AnswerBudget, AnswerError};
 
 const STATEMENTS_IN_CI: u64 = 30_000;
 const STATEMENTS_IN_A_CASE: u64 = 250;
@@ -30,6 +31,54 @@ fn answers_and_errors_agree_with_postgresql() {
 #[test]
 fn on_conflict_and_returning_agree_with_postgresql() {
     compare(5000, 100, true);
+}
+
+#[test]
+fn a_constraint_fails_the_statement_that_breaks_it_as_in_postgresql() {
+    let mut chain = TestChain::new(&transactions::schema());
+    assert_eq!(chain.write(2, transactions::ROW_OF_ANOTHER), Ending::Committed);
+    let mut client = Client(chain, Session::of_writer(Writer::new(TestChain::key(1).public())));
+    let (server, count) = (Server::start(), setting("TROTH_STATEMENTS", 20_000) as usize / 25);
+    transactions::compare(setting("TROTH_SEED", 0), count, &mut client, &mut server.new_database());
+}
+
+/// The session that the command has. The SDKs share its transactions.
+struct Client(TestChain, Session);
+
+impl Engine for Client {
+    fn run(&mut self, Statement { text, .. }: &Statement) -> Outcome {
+        let Self(chain, session) = self;
+        match TestChain::run(chain, session, text) {
+            Ok(Ran::Nothing) => Ok(Answer::default()),
+            Ok(Ran::Rows { rows, .. }) => {
+                let rows = rows.iter().map(|row| row.iter().map(|datum| printed(datum, oid::TEXT)).collect());
+                Ok(Answer { rows: rows.collect(), ..Answer::default() })
+            }
+            Ok(Ran::Commit(body)) => {
+                let signed = chain.sign(&TestChain::key(1), body);
+                chain.commit(std::slice::from_ref(&signed));
+                let ending = chain.receipt(signed.id()).expect("it was included").ending;
+                ending.reason().map_or(Ok(Answer::default()), |reason| Err(Failure::of(reason)))
+            }
+            Err(error) => {
+                let code = match &error {
+                    Invalid::Answer(AnswerError::Violation(reason)) => match reason.code() {
+                        "not_null" => "23502",
+                        "missing_parent" | "still_referenced" => "23503",
+                        "unique_violation" => "23505",
+                        "check_violation" => "23514",
+                        "not_owner" | "write_revoked" => "42501",
+                        "text_too_long" => "22001",
+                        other => other,
+                    },
+                    Invalid::Answer(AnswerError::Invalid(ErrorKind::NotNull, _)) => "23502",
+                    Invalid::Answer(AnswerError::Invalid(ErrorKind::TextTooLong, _)) => "22001",
+                    _ => "",
+                };
+                Err(Failure { code: code.into(), message: error.to_string() })
+            }
+        }
+    }
 }
 
 fn compare(statements: u64, writes_percent: usize, plans_writes: bool) {

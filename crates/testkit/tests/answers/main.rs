@@ -3,6 +3,7 @@
 mod audits;
 mod audits_at_random;
 mod calendar;
+mod checked_writes;
 mod claims;
 mod closed_books;
 mod compound;

@@ -47,14 +47,34 @@ fn an_upsert_aborts_if_its_key_is_dropped_before_it_commits() {
     for (target, ending) in [("", "guard_failed"), ("(donor)", "guard_failed"), ("(id)", COMMITTED)] {
         let mut network = with_a_gift();
         let upsert = format!("INSERT INTO gifts VALUES (2, 'ana') ON CONFLICT {target} DO NOTHING");
-        let [guarded, reading] =
-            ["", " RETURNING id"].map(|end| network.begin_by(network.chain.catalogue(), &format!("{upsert}{end}")));
+        // With `(id)` it breaks the key that is yet to be dropped, so a check would fail it.
+        let [guarded, reading] = ["", " RETURNING id"].map(|end| {
+            let mut session = if ending == COMMITTED { Session::without_checks() } else { Session::default() };
+            for sql in ["BEGIN", &format!("{upsert}{end}")] {
+                network.run_by(network.chain.catalogue(), &mut session, sql).unwrap();
+            }
+            session
+        });
         network.pass("ALTER TABLE gifts DROP CONSTRAINT once");
         assert_eq!(network.commit(guarded), ending, "{upsert}");
         if ending != COMMITTED {
             assert_eq!(network.commit(reading), "conflict", "{upsert}");
         }
     }
+}
+
+#[test]
+fn a_write_is_checked_by_the_catalogue_that_its_reply_proves() {
+    let mut network = with_a_gift();
+    let (with_key, duplicate) = (network.chain.catalogue().clone(), "INSERT INTO gifts VALUES (2, 'ana')");
+    network.pass("ALTER TABLE gifts DROP CONSTRAINT once");
+    network.begin_by(&with_key, duplicate);
+    let without_key = network.chain.catalogue().clone();
+    network.pass("ALTER TABLE gifts ADD CHECK (id < 2)");
+    let mut session = network.begin_by(&without_key, "SAVEPOINT a");
+    assert!(
+        network.run_by(&without_key, &mut session, duplicate).is_err_and(|error| error.to_string().contains("CHECK"))
+    );
 }
 
 #[test]

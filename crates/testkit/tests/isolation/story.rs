@@ -36,7 +36,6 @@ struct Stage<'a> {
     senders: BTreeMap<TransactionId, &'a str>,
 }
 
-#[derive(Default)]
 struct Client {
     session: Session,
     has_read: bool,
@@ -59,7 +58,9 @@ impl<'a> Stage<'a> {
     }
 
     fn run(&mut self, line: Line<'a>) {
-        let mut client = self.clients.remove(line.who).unwrap_or_default();
+        // The stories are about validators, so a client sends even what it could know to be wrong.
+        let newcomer = || Client { session: Session::without_checks(), has_read: false };
+        let mut client = self.clients.remove(line.who).unwrap_or_else(newcomer);
         // A first read fixes a height, and the story means one after all that has been sent.
         if line.sql.starts_with("SELECT") && !client.has_read {
             self.make_block();

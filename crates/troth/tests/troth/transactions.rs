@@ -271,3 +271,26 @@ async fn a_statement_that_is_dropped_before_it_starts_keeps_the_rest_from_commit
     assert!(matches!(transaction.commit(&site.key()).await, Err(Unsent::Invalid(_))));
     assert_eq!(site.rows("SELECT count(*) FROM funds"), json!([[2]]));
 }
+
+#[test]
+fn a_duplicate_fails_its_own_statement_and_a_savepoint_undoes_that() {
+    let site = Site::openhand(1);
+    let script = "BEGIN; INSERT INTO funds (id, charity) VALUES (50, 1); SAVEPOINT s;
+        INSERT INTO funds (id, charity) VALUES (7, 1); ROLLBACK TO s;
+        INSERT INTO funds (id, charity) VALUES (52, 2); ROLLBACK TO SAVEPOINT s;
+        SELECT count(*) FROM funds WHERE id = 7; INSERT INTO funds (id, charity) VALUES (51, 1); COMMIT;";
+    let output = site.pipe(&[], script);
+    let reports = output.stdout.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let told = reports.filter(|it| it["status"] != "ok").map(|it| json!([it["status"], it["code"], it["rows"]]));
+    let expected = json!([
+        ["rejected", "unique_violation", null],
+        ["rejected", "not_owner", null],
+        ["verified", null, [[1]]],
+        ["committed", null, null]
+    ]);
+    assert_eq!((output.code, json!(Vec::from_iter(told))), (3, expected));
+    assert_eq!(site.rows("SELECT id FROM funds WHERE id >= 50 ORDER BY id"), json!([[50], [51]]));
+
+    let deferred = site.sql_with(&["--defer-checks"], "BEGIN; INSERT INTO funds (id, charity) VALUES (7, 1); COMMIT");
+    assert!(deferred.code == 3 && deferred.stdout.contains("proven_at"), "{}", deferred.stdout);
+}

@@ -190,7 +190,7 @@ impl Written {
     }
 }
 
-/// What `statements` make of `rows`. The schema's rules are left to the servers, which check them at the commit.
+/// What `statements` make of `rows`. They have passed a [`troth_sql::WriteCheck`] for the schema's rules.
 fn run(table: &Table, statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Value>>, AnswerError> {
     for statement in statements {
         if reads_versions(statement) && rows.iter().any(|values| values[ColumnId::SINCE.index()] == Value::Null) {

@@ -19,7 +19,7 @@ mod server;
 mod wire;
 
 pub use counts::Counts;
-#[allow(unused_imports, reason = "only the tests of the proxy use it")]
+#[allow(unused_imports, reason = "the tests of imports do not use it")]
 pub use dice::Dice;
 pub use server::Server;
 pub use wire::{Connection, oid};

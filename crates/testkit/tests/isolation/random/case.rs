@@ -70,7 +70,7 @@ impl Case {
     }
 
     fn begin(&self) -> Client {
-        let (member, mut session) = (self.dice.pick(&[1, 1, 2]), Session::default());
+        let (member, mut session) = (self.dice.pick(&[1, 1, 2]), Session::without_checks());
         self.test_chain.run(&mut session, "BEGIN").unwrap();
         let ahead = Author { dice: &self.dice, charity: member, ids: self.ids }.transaction().into_iter();
         Client { session, ahead, record: Record::of(member) }

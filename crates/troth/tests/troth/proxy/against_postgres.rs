@@ -2,6 +2,8 @@
 
 #[path = "../../../../testkit/tests/agreement/postgres/oracle.rs"]
 pub mod oracle;
+#[path = "../../../../testkit/tests/agreement/postgres/transactions.rs"]
+mod transactions;
 
 use super::{KEY, Proxy};
 use crate::harness::Site;
@@ -15,7 +17,6 @@ const WRITES_PERCENT: usize = 2;
 /// `TROTH_STATEMENTS` sets how many to run, and `TROTH_SEED` the seed.
 #[test]
 fn answers_and_errors_agree_with_postgresql() {
-    let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let server = Server::start();
     let mut postgres = server.new_database();
     let counts = Mutex::new(Counts::default());
@@ -30,4 +31,20 @@ fn answers_and_errors_agree_with_postgresql() {
     let mut troth = Connection::open(stream, "troth").unwrap();
     case.run(&mut troth, setting("TROTH_STATEMENTS", STATEMENTS_IN_CI), WRITES_PERCENT);
     counts.into_inner().unwrap().assert_agreement();
+}
+
+#[test]
+fn a_constraint_fails_the_statement_that_breaks_it_as_in_postgresql() {
+    let mut site = Site::new();
+    site.write("schema.sql", transactions::schema());
+    site.up(&["--servers", "1", "--schema", "schema.sql"]);
+    Proxy::start(&site, &["--key", "net/keys/charity-2.key"]).psql(transactions::ROW_OF_ANOTHER).ok();
+    let (proxy, server) = (Proxy::start(&site, &KEY), Server::start());
+    let mut troth = Connection::open(TcpStream::connect(("127.0.0.1", proxy.port)).unwrap(), "troth").unwrap();
+    let count = setting("TROTH_STATEMENTS", STATEMENTS_IN_CI) as usize / 25;
+    transactions::compare(setting("TROTH_SEED", 1), count, &mut troth, &mut server.new_database());
+}
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }

@@ -276,16 +276,16 @@ fn flushed(proxy: &Proxy, statements: impl IntoIterator<Item = String>) -> Strin
 }
 
 #[test]
-fn the_dry_runs_of_a_long_pipeline_are_few() {
+fn a_flushed_pipeline_is_one_transaction() {
     let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY);");
     let proxy = Proxy::start(&site, &KEY);
     flushed(&proxy, (0..60).map(|id| format!("INSERT INTO t VALUES ({id}) RETURNING id")));
     assert_eq!(proxy.psql("SELECT count(*) FROM t").ok(), "60\n");
-    assert_eq!(proxy.psql("SELECT count(*) < 20 FROM troth_receipts").ok(), "t\n");
+    assert_eq!(proxy.psql("SELECT count(*) FROM troth_receipts").ok(), "1\n");
 }
 
 #[test]
-fn a_dry_run_does_not_abort_a_transaction_that_has_read_its_quota_or_the_receipts() {
+fn a_flush_does_not_abort_a_transaction_that_has_read_its_quota_or_the_receipts() {
     let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY);");
     let proxy = with_staff_key(&site);
     for (n, table) in ["troth_quotas", "troth_receipts", "troth_key_scopes"].into_iter().enumerate() {
@@ -298,18 +298,16 @@ fn a_dry_run_does_not_abort_a_transaction_that_has_read_its_quota_or_the_receipt
 }
 
 #[test]
-#[should_panic(expected = "D6:")]
 fn every_write_of_a_long_pipeline_gets_its_rejection_in_place_of_its_rows() {
     let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY);");
     let writes = (0..7).map(|n| format!("INSERT INTO t VALUES ({}) RETURNING id", n % 6));
     let told = flushed(&Proxy::start(&site, &KEY), writes);
     assert!(told.contains("E(23505)"), "{told}");
-    assert_eq!(told.matches("C(INSERT").count(), 6, "D6: the repeated key was answered as if it were stored");
+    assert_eq!(told.matches("C(INSERT").count(), 6, "the repeated key was answered as if it were stored");
 }
 
 #[test]
-#[should_panic(expected = "DB6:")]
-fn a_dry_run_aborts_no_repeatable_read_of_the_receipts() {
+fn a_flush_aborts_no_repeatable_read_of_the_receipts() {
     let site = site_on("CREATE TABLE t (id BIGINT PRIMARY KEY);");
     let proxy = Proxy::start(&site, &KEY);
     let mut messages = vec![query("SET default_transaction_isolation = 'repeatable read'")];
@@ -317,7 +315,7 @@ fn a_dry_run_aborts_no_repeatable_read_of_the_receipts() {
         messages.extend([parse("", sql), bind("", ""), execute("", 0), message(b'H', &[])]);
     }
     messages.extend([parse("", ""), sync()]);
-    assert!(!story(&proxy, &messages).contains("E(40001)"), "DB6: it conflicts with its own dry run");
+    assert!(!story(&proxy, &messages).contains("E(40001)"));
 }
 
 /// A proxy whose key may use one percent of its member's quota.
@@ -330,7 +328,7 @@ fn with_staff_key(site: &Site) -> Proxy {
 }
 
 #[test]
-fn a_dry_run_does_not_take_the_last_room_of_its_key_or_member() {
+fn a_flush_does_not_take_the_last_room_of_its_key_or_member() {
     let mut site = Site::new();
     site.write("schema.sql", "CREATE TABLE t (id BIGINT PRIMARY KEY, body TEXT);");
     site.up(&["--servers", "1", "--schema", "schema.sql", "--quota", "1", "--quota-per-day", "1"]);
@@ -345,6 +343,36 @@ fn a_dry_run_does_not_take_the_last_room_of_its_key_or_member() {
     assert_eq!(member.psql("SELECT count(*) FROM t").ok(), "80\n");
 }
 
+#[test]
+fn a_flushed_write_that_its_key_may_not_make_gets_its_rejection_in_place_of_its_rows() {
+    let mut site = Site::new();
+    site.write("schema.sql", "CREATE TABLE t (id BIGINT PRIMARY KEY, body TEXT);");
+    site.up(&["--servers", "1", "--schema", "schema.sql", "--quota", "1", "--quota-per-day", "1"]);
+    let [staff, member] = [with_staff_key(&site), Proxy::start(&site, &KEY)];
+    let alter = |limit| {
+        let key = member.psql("SELECT encode(key, 'hex') FROM troth_key_scopes").out;
+        member.psql(&format!("ALTER KEY '{}' {limit}", key.trim())).ok();
+    };
+    // A proxy that has made no write may still be shown the state before another's.
+    let told = |key: &str| {
+        let proxy = Proxy::start(&site, &["--strict", "--key", key]);
+        flushed(&proxy, ["INSERT INTO t VALUES (0) RETURNING id".into()])
+    };
+    let fill = |proxy: &Proxy, ids: std::ops::Range<u32>| {
+        let rows = Vec::from_iter(ids.map(|id| format!("({id}, '{}')", "a".repeat(10_000))));
+        story(proxy, &[query(&format!("INSERT INTO t VALUES {}", rows.join(", ")))])
+    };
+    alter("FOR DELETE");
+    assert_eq!(told("ana.key"), "1 2 E(42501) Z(I)");
+    alter("FOR ALL VALID UNTIL '2001-01-01'");
+    assert_eq!(told("ana.key"), "1 2 E(42501) Z(I)");
+    alter("VALID UNTIL '2999-01-01'");
+    fill(&staff, 1..4);
+    assert_eq!(told("ana.key"), "1 2 E(53100) Z(I)");
+    (1..4).for_each(|n| drop(fill(&member, 50 * n..50 * n + 45)));
+    assert_eq!(told(KEY[1]), "1 2 E(53100) Z(I)");
+}
+
 const DOUBLE_ENTRIES: &str = "CREATE TABLE t (id BIGINT PRIMARY KEY, entry INT NOT NULL, amount BIGINT NOT NULL);
     ALTER TABLE t ADD CONSTRAINT balanced FOR EACH (entry) CHECK (sum(amount) = 0);";
 
@@ -357,15 +385,14 @@ fn a_double_entry_need_not_balance_in_the_middle_of_a_pipeline() {
     assert_eq!(proxy.psql("SELECT count(*) FROM t").ok(), "2\n", "{told}");
 }
 
+/// A later write could still balance it. PostgreSQL sends the same messages for a deferred constraint.
 #[test]
-#[should_panic(expected = "D6:")]
-fn a_flushed_write_that_breaks_a_rule_over_sums_gets_its_rejection_in_place_of_its_rows() {
+fn a_flushed_write_that_breaks_a_rule_over_sums_is_rejected_at_its_sync() {
     let site = site_on(DOUBLE_ENTRIES);
     let proxy = Proxy::start(&site, &KEY);
     let told = flushed(&proxy, ["INSERT INTO t VALUES (1, 1, 50) RETURNING id".into()]);
-    assert!(told.contains("E(23514)"), "{told}");
+    assert_eq!(told, "1 2 D C(INSERT 0 1) 1 E(23514) Z(I)");
     assert_eq!(proxy.psql("SELECT count(*) FROM t").ok(), "0\n");
-    assert!(!told.contains("C(INSERT"), "D6: half an entry was answered as if it were stored");
 }
 
 #[test]

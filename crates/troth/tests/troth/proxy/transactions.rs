@@ -36,10 +36,37 @@ fn a_query_shows_no_own_write_that_overflows_its_column() {
 }
 
 #[test]
-#[should_panic(expected = "TB9:")]
-fn an_update_does_not_reach_a_row_that_is_inserted_later() {
-    let said = run(&["BEGIN", "UPDATE t SET n = 0 WHERE id > 0", INSERT, "SELECT n FROM t WHERE id = 2"]);
-    assert_ne!(said.out, "0\n", "TB9: that row has never had this value");
+fn a_query_shows_no_earlier_write_together_with_a_later_one_that_it_conflicts_with() {
+    for (write, by_another) in [
+        ("UPDATE t SET n = 0 WHERE id > 0", &[INSERT][..]),
+        ("UPDATE t SET n = 0 WHERE id > 0", &[INSERT, "!DELETE FROM t WHERE id = 1"]),
+        ("DELETE FROM t WHERE id > 1", &[INSERT]),
+        ("INSERT INTO t VALUES (2, 0)", &[INSERT]),
+    ] {
+        for query in ["SELECT n FROM t WHERE id = 2", "UPDATE t SET n = n WHERE id = 2 RETURNING n"] {
+            let said = run(&[&["BEGIN", write], by_another, &[query]].concat());
+            assert!(said.out.is_empty() && said.err.contains("aborted"), "{write}: {}{}", said.out, said.err);
+        }
+    }
+}
+
+#[test]
+fn a_blind_write_goes_on_from_what_another_has_made_of_its_row() {
+    let (lower, by_another) = ("UPDATE t SET n = n - 1 WHERE id = 1", "!UPDATE t SET n = 100");
+    let raise = "UPDATE t SET n = n + 5 WHERE id = 1";
+    let said = run(&["BEGIN", lower, by_another, raise, INSERT, "SELECT n FROM t ORDER BY id", "COMMIT"]);
+    assert_eq!((said.ok(), &*said.err), ("104\n5\n", ""));
+    let said = run(&["BEGIN", lower, "SAVEPOINT a", "INSERT INTO t VALUES (3)", by_another, "COMMIT", COUNT]);
+    assert_eq!((said.ok(), &*said.err), ("2\n", ""));
+}
+
+#[test]
+fn a_duplicate_after_a_savepoint_counts_as_a_read_of_only_its_key() {
+    for (by_another, count) in [(INSERT, "3\n"), ("!DELETE FROM t", "0\n")] {
+        let failing = ["BEGIN", "SAVEPOINT a", "INSERT INTO t VALUES (1) RETURNING id", "ROLLBACK TO a"];
+        let said = run(&[&failing[..], &["INSERT INTO t VALUES (3)", by_another, "COMMIT", COUNT]].concat());
+        assert_eq!(said.out, count, "{}", said.err);
+    }
 }
 
 #[test]

@@ -1,0 +1,190 @@
+//! A transaction's writes are held to the schema as they are made. `agreement/postgres` compares that with PostgreSQL.
+
+use troth_client::{Action, Invalid, Session, TransactionBody};
+use troth_model::{Ending, Reason};
+use troth_sql::Writer;
+use troth_testkit::{Ran, TestChain};
+use troth_verify::AnswerError;
+
+const SCHEMA: &str = "
+    CREATE TABLE funds (id INT PRIMARY KEY, charity BIGINT NOT NULL, n INT CHECK (n >= 0), OWNED BY (charity));
+    CREATE TABLE gifts (id INT PRIMARY KEY, fund INT REFERENCES funds, code TEXT UNIQUE);
+    CREATE INDEX ON gifts (fund);
+    CREATE TABLE pairs (a INT, b INT, PRIMARY KEY (a, b));
+    CREATE TABLE names (id SERIAL PRIMARY KEY, name TEXT, at TIMESTAMPTZ DEFAULT now(), CHECK (name <> '' AND at <= now()));
+    CREATE UNIQUE INDEX ON names (lower(name));
+    CREATE TABLE tags (id SERIAL PRIMARY KEY, name INT REFERENCES names);
+    CREATE TABLE books (id INT PRIMARY KEY, entry INT NOT NULL, amount INT NOT NULL, FOR EACH (entry) CHECK (sum(amount) = 0));";
+
+fn chain() -> TestChain {
+    let mut chain = TestChain::new(SCHEMA);
+    for sql in ["INSERT INTO funds VALUES (1, 1, 5), (2, 1, 5)", "INSERT INTO gifts VALUES (0, 1, 'first')"] {
+        assert_eq!(chain.write(1, sql), Ending::Committed);
+    }
+    chain
+}
+
+fn begin(chain: &TestChain, statements: &[&str]) -> Session {
+    let mut session = Session::of_writer(Writer::new(TestChain::key(1).public()));
+    for sql in ["BEGIN"].iter().chain(statements) {
+        chain.run(&mut session, sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
+    }
+    session
+}
+
+#[track_caller]
+fn violation(chain: &TestChain, session: &mut Session, sql: &str) -> String {
+    match chain.run(session, sql) {
+        Err(Invalid::Answer(AnswerError::Violation(reason))) => reason.code().into(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn body(chain: &TestChain, mut session: Session) -> TransactionBody {
+    let Ok(Ran::Commit(body)) = chain.run(&mut session, "COMMIT") else { panic!("it cannot commit") };
+    body
+}
+
+fn commit(chain: &mut TestChain, session: Session) -> Ending {
+    let signed = chain.sign(&TestChain::key(1), body(chain, session));
+    chain.commit(std::slice::from_ref(&signed));
+    chain.receipt(signed.id()).unwrap().ending
+}
+
+#[test]
+fn a_checked_write_reports_no_read_and_so_does_not_abort() {
+    let mut chain = chain();
+    let writes = ["SAVEPOINT a", "UPDATE funds SET n = n + 1 WHERE id = 1", "INSERT INTO gifts VALUES (1, 2, 'a')"];
+    assert_eq!(body(&chain, begin(&chain, &writes)).reads, None);
+    let session = begin(&chain, &writes);
+    assert_eq!(chain.write(1, "UPDATE funds SET n = 100"), Ending::Committed);
+    assert_eq!(commit(&mut chain, session), Ending::Committed);
+}
+
+#[test]
+fn a_later_query_shows_the_height_at_which_a_write_was_checked() {
+    let mut chain = chain();
+    let mut session = begin(&chain, &["INSERT INTO gifts VALUES (1, 2, 'a')"]);
+    assert_eq!(chain.write(1, "INSERT INTO gifts VALUES (1, 1, 'b')"), Ending::Committed);
+    let shown = chain.run(&mut session, "SELECT code FROM gifts WHERE id = 1");
+    assert!(matches!(shown, Ok(Ran::Rows { rows, .. }) if rows.len() == 1));
+}
+
+#[test]
+fn a_failure_after_a_savepoint_counts_as_a_read_of_what_it_told() {
+    for (failing, change, commits) in [
+        ("INSERT INTO gifts VALUES (0)", "INSERT INTO gifts VALUES (8)", true),
+        ("INSERT INTO gifts VALUES (0) RETURNING id", "INSERT INTO gifts VALUES (8)", true),
+        ("INSERT INTO gifts VALUES (0)", "DELETE FROM gifts", false),
+        ("INSERT INTO gifts VALUES (7, 3)", "INSERT INTO funds VALUES (3, 1)", false),
+        ("UPDATE funds SET n = n - 6 WHERE id = 2", "UPDATE funds SET n = 6 WHERE id = 2", false),
+        ("SELECT 1 / (n - 5) FROM funds", "UPDATE funds SET n = 6", false),
+    ] {
+        let mut chain = chain();
+        let mut session = begin(&chain, &["SAVEPOINT a"]);
+        assert!(chain.run(&mut session, failing).is_err());
+        for sql in ["ROLLBACK TO a", "INSERT INTO pairs VALUES (1, 1)"] {
+            chain.run(&mut session, sql).unwrap();
+        }
+        assert_eq!(chain.write(1, change), Ending::Committed);
+        assert_eq!(commit(&mut chain, session) == Ending::Committed, commits, "{failing}, then {change}");
+    }
+}
+
+#[test]
+fn only_a_savepoint_from_before_a_failure_undoes_it() {
+    let chain = chain();
+    for after in [&[][..], &["RELEASE a"], &["SAVEPOINT b", "ROLLBACK TO b"], &["ROLLBACK TO a", "ROLLBACK TO b"]] {
+        let mut session = begin(&chain, &["SAVEPOINT a"]);
+        assert_eq!(violation(&chain, &mut session, "INSERT INTO funds VALUES (3, 2)"), "not_owner");
+        after.iter().for_each(|sql| drop(chain.run(&mut session, sql)));
+        assert!(matches!(chain.run(&mut session, "COMMIT"), Err(Invalid::Spoiled)), "{after:?}");
+    }
+}
+
+#[test]
+fn what_validators_have_yet_to_generate_fails_no_sound_write() {
+    let mut chain = chain();
+    let sound = [
+        "INSERT INTO names (name) VALUES ('Ana'), ('Bo')",
+        "INSERT INTO tags (name) VALUES (2)",
+        "UPDATE names SET name = 'Cy' WHERE id = 1",
+        "INSERT INTO names (name) VALUES ('ana')",
+    ];
+    let session = begin(&chain, &sound);
+    assert_eq!(commit(&mut chain, session), Ending::Committed);
+    for (sql, code) in [
+        ("INSERT INTO names (name) VALUES ('BO')", "unique_violation"),
+        ("INSERT INTO names (name) VALUES ('di')", "unique_violation"),
+        ("INSERT INTO names (name) VALUES ('')", "check_violation"),
+        ("INSERT INTO names (name, at) VALUES ('Ed', '2999-01-01')", "check_violation"),
+    ] {
+        let mut session = begin(&chain, &["INSERT INTO names (name) VALUES ('Di')"]);
+        assert_eq!(violation(&chain, &mut session, sql), code, "{sql}");
+    }
+    // The block that includes it may well be a minute later.
+    let soon = chain.header().time.int() / 1000 + 60;
+    begin(&chain, &[&format!("INSERT INTO names (name, at) VALUES ('Ed', {soon})")]);
+}
+
+#[test]
+fn a_rule_over_sums_is_checked_only_at_the_commit() {
+    let mut chain = chain();
+    let halves = ["INSERT INTO books VALUES (1, 1, 50)", "INSERT INTO books VALUES (2, 1, -50)"];
+    let [half, whole] = [&halves[..1], &halves].map(|writes| begin(&chain, writes));
+    assert!(matches!(commit(&mut chain, half), Ending::Rejected(Reason::GroupViolation { .. })));
+    assert_eq!(commit(&mut chain, whole), Ending::Committed);
+}
+
+#[test]
+fn a_parent_is_held_back_by_the_one_child_that_its_transaction_has_left() {
+    let mut chain = chain();
+    assert_eq!(chain.write(1, &insert("gifts", 500, |n| format!("{n}, 2"))), Ending::Committed);
+    let mut session = begin(&chain, &["DELETE FROM gifts WHERE id > 0 AND id < 500", "SAVEPOINT a"]);
+    assert_eq!(violation(&chain, &mut session, "DELETE FROM funds WHERE id = 2"), "still_referenced");
+    for sql in ["ROLLBACK TO a", "UPDATE gifts SET fund = 1 WHERE id = 500", "DELETE FROM funds WHERE id = 2"] {
+        chain.run(&mut session, sql).unwrap();
+    }
+    assert_eq!(commit(&mut chain, session), Ending::Committed);
+}
+
+fn insert(table: &str, count: usize, row: impl Fn(usize) -> String) -> String {
+    format!("INSERT INTO {table} VALUES {}", Vec::from_iter((1..=count).map(|n| format!("({})", row(n)))).join(", "))
+}
+
+/// The round trips that each of these statements of one transaction takes.
+fn round_trips(statements: &[&str]) -> Vec<u32> {
+    let chain = chain();
+    let mut session = begin(&chain, &[]);
+    let count = |sql: &&str| match session.read(sql, &[], chain.catalogue()).unwrap() {
+        Action::Read(mut reading) => {
+            chain.complete(&mut reading).unwrap();
+            session.finish(*reading).replies
+        }
+        _ => 0,
+    };
+    statements.iter().map(count).collect()
+}
+
+#[test]
+fn a_check_takes_a_round_trip_for_each_table_that_it_needs_and_few_more_for_thousands_of_rows() {
+    // The first asks for the parent too, and the fourth for the signer's member.
+    let small = [
+        "INSERT INTO gifts VALUES (1, 1, 'a')",
+        "INSERT INTO gifts VALUES (2, 1, 'b')",
+        "UPDATE gifts SET fund = NULL WHERE id = 1",
+        "UPDATE funds SET n = 1 WHERE id = 1",
+        "UPDATE funds SET n = 1 WHERE id = 2",
+        "DELETE FROM funds WHERE id = 2",
+        "INSERT INTO tags (name) VALUES (NULL)",
+    ];
+    assert_eq!(round_trips(&small), [2, 1, 1, 2, 1, 2, 0]);
+    let large = [
+        &*insert("gifts", 3000, |n| format!("{n}, {}, 'code {n}'", 1 + n % 2)),
+        "UPDATE gifts SET fund = 1",
+        &insert("pairs", 3000, |n| format!("{}, {n}", n % 30)),
+        &insert("pairs", 3000, |n| format!("{n}, 0")),
+        &insert("names (name)", 3000, |n| format!("'Charity {n}'")),
+    ];
+    assert_eq!(round_trips(&large), [3, 1, 1, 16, 167]);
+}
