@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # TB9: small differences between the proxy and PostgreSQL
@@ -26,3 +26,8 @@ The test also found that `1.5` is refused for an integer column, which PostgreSQ
 ## A later row
 
 Before a later height is shown with a transaction's writes, the proxy [runs those again there](../2027-01-10-a-constraint-fails-its-own-statement.md), and fails with 40001 if they touch other rows. The test is `a_query_shows_no_earlier_write_together_with_a_later_one`.
+
+## `IntervalStyle`
+
+The proxy now spells a result's intervals in ISO 8601 as it sends them, and reports the setting. Refusing to show them would have shut out programs that set that style as they connect.
+A cast to text happens deep in the evaluator, which knows no session, so a statement that has one is refused under that style. `an_interval_is_shown_in_the_style_that_was_set` compares the spellings with PostgreSQL's.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # TE3: each driver's first query searched all processes
@@ -17,3 +17,7 @@ state: partly fixed
 **Cost.** Any other simple query, such as a write, still starts one search for its connection.
 
 **What is left.** The same test found a rest of TB6. In a query that the proxy answers itself, such as `SELECT now(), version()`, `now()` reads the proxy's clock and moves within a transaction. No fix was tried. `now_stands_still_in_queries_on_the_catalogues` is expected to fail.
+
+## `now()`
+
+Such a query now takes its transaction's time, which is the date of a proven header. If it is the first to ask, that costs a round trip. The test is `now_stands_still_in_queries_on_the_catalogues`.

@@ -24,11 +24,13 @@ use pgwire::messages::{
     startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey},
 };
 use std::{net::TcpStream, rc::Rc};
-use troth_sql::Splitter;
+use troth_sql::{Interval, Splitter};
 
 struct Connection<'a> {
     wire: &'a mut Wire,
     session: Session<'a>,
+    /// What the client was last told. Drivers choose how to read an interval by it.
+    has_iso_intervals: bool,
 }
 
 pub fn serve(socket: TcpStream, proxy: &Proxy) {
@@ -48,7 +50,8 @@ fn converse(wire: &mut Wire, proxy: &Proxy) -> Checked<()> {
     settings.reported().for_each(|(name, value)| wire.send(ParameterStatus::new(name.into(), value)));
     wire.send(BackendKeyData::new(seat.key.0, SecretKey::I32(seat.key.1)));
     let ledger = Ledger::new(proxy, may_sign, seat.is_cancelled.clone());
-    Connection { wire, session: Session::new(ledger, settings) }.listen()
+    Connection { wire, has_iso_intervals: settings.has_iso_intervals(), session: Session::new(ledger, settings) }
+        .listen()
 }
 
 impl Connection<'_> {
@@ -107,6 +110,11 @@ impl Connection<'_> {
     fn ready(&mut self) -> Checked<()> {
         let result = self.session.sync();
         self.report(result);
+        if self.has_iso_intervals != self.session.settings.has_iso_intervals() {
+            self.has_iso_intervals = !self.has_iso_intervals;
+            let style = self.session.settings.get("intervalstyle")?.into();
+            self.wire.send(ParameterStatus::new("IntervalStyle".into(), style));
+        }
         self.wire.send(ReadyForQuery::new(self.session.status()));
         self.wire.flush()?;
         self.session.ledger.forget_settled();
@@ -271,6 +279,16 @@ impl Connection<'_> {
         self.wire.send(RowDescription::new(fields.collect()));
     }
 
+    /// Spells a row's intervals as the session has asked. `is_binary` is asked with a value's place.
+    fn styled(&self, mut row: Row, fields: &[Field], is_binary: impl Fn(usize) -> bool) -> Row {
+        for (n, (text, field)) in row.iter_mut().zip(fields).enumerate() {
+            if field.oid == types::INTERVAL && !is_binary(n) && self.session.settings.has_iso_intervals() {
+                *text = text.as_deref().and_then(Interval::parse).map(types::iso_interval).or(text.take());
+            }
+        }
+        row
+    }
+
     fn deliver(&mut self, portal: &mut Portal, rows_max: u64) -> Checked<()> {
         self.pass_on_notices();
         let mut count = 0;
@@ -284,7 +302,8 @@ impl Connection<'_> {
             count = rows.left.min(rows_max);
             for row in rows.take(count as usize) {
                 self.session.ledger.check_cancelled()?;
-                self.wire.send(data_row(row?, fields, &portal.formats)?);
+                let row = self.styled(row?, fields, |n| is_binary(&portal.formats, n));
+                self.wire.send(data_row(row, fields, &portal.formats)?);
             }
         }
         match &portal.progress {

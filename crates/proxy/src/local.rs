@@ -42,7 +42,7 @@ use std::{
     rc::Rc,
     sync::Arc,
 };
-use troth_model::{Catalogue, Datum, Type};
+use troth_model::{Catalogue, Datum, Timestamp, Type};
 use troth_sql::{
     Zone,
     host::{self, CommonTable},
@@ -68,6 +68,8 @@ const NAME_BYTES_MAX: usize = 63;
 pub struct Sight<'a> {
     pub catalogue: &'a Catalogue,
     pub settings: &'a Settings,
+    /// What `now()` gives. It is present if a query that [asks for it](Query::uses_now) is being run.
+    pub now: Option<Timestamp>,
 }
 
 /// One run of a query, and what has been made for it so far.
@@ -87,6 +89,7 @@ struct Local<'a> {
 pub struct Query {
     pub parameters: Vec<Oid>,
     pub fields: Vec<Field>,
+    pub uses_now: bool,
     /// For each parameter, whether the client or a cast gave its type. If not, it takes that of what it meets.
     are_typed: Vec<bool>,
     tree: Box<ast::Query>,
@@ -111,10 +114,10 @@ struct Scope<'a> {
 impl<'a> Local<'a> {
     /// Most queries are short. One that is not is started again once it has the turn.
     fn with<T>(sight: &Sight<'a>, work: impl Fn(&Self) -> Checked<T>) -> Checked<T> {
-        let &Sight { catalogue, settings } = sight;
+        let &Sight { catalogue, settings, now } = sight;
         let within = |steps| {
             let (nodes, tables, common, notes, shapes) = Default::default();
-            let (runtime, next_slot) = (Runtime::new(catalogue, settings, steps).into(), host::SLOTS.start.into());
+            let (runtime, next_slot) = (Runtime::new(catalogue, settings, now, steps).into(), host::SLOTS.start.into());
             work(&Self { catalogue, settings, runtime, common, next_slot, nodes, tables, notes, shapes })
         };
         within(SHORT_STEPS).or_else(|problem| {
@@ -148,6 +151,8 @@ impl Query {
     pub fn read(tokens: Vec<TokenWithSpan>, declared: &[Oid], sight: &Sight) -> Option<Checked<Self>> {
         let parameters = parameters(&tokens, declared).filter(|_| tokens.len() <= TOKENS_MAX)?;
         let (has_from, is_misread) = (has_own_from(&tokens), is_misread(&tokens));
+        let is_now = |name: &str| ["now", "current_timestamp"].iter().any(|now| name.eq_ignore_ascii_case(now));
+        let uses_now = tokens.iter().any(|each| matches!(&each.token, Token::Word(word) if is_now(&word.value)));
         let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
         let tree = parser.parse_query().ok().filter(|_| parser.peek_token() == Token::EOF)?;
         // The parser takes the FROM of `SELECT a < FROM ledger` for a column, and no table would be read.
@@ -156,7 +161,7 @@ impl Query {
         }
         let are_typed = parameters.iter().map(Option::is_some).collect();
         let parameters = parameters.iter().map(|oid| oid.unwrap_or(types::TEXT)).collect();
-        let query = Self { parameters, fields: Vec::new(), are_typed, tree };
+        let query = Self { parameters, fields: Vec::new(), uses_now, are_typed, tree };
         match Local::with(sight, |local| query.table(None, local)) {
             Err(problem) if problem.code == tables::NOT_OURS => None,
             _ if is_misread => None,

@@ -30,6 +30,8 @@ pub struct Prepared {
     pub body: Body,
     /// Of the session when it was prepared, which is when PostgreSQL reads its constants.
     pub zone: Zone,
+    /// See [`Description::prints_interval`].
+    pub prints_interval: bool,
 }
 
 pub enum Body {
@@ -75,7 +77,7 @@ pub struct Statements {
 
 impl Prepared {
     pub fn new(text: &str, body: Body) -> Self {
-        Self { text: text.into(), parameters: Vec::new(), fields: None, body, zone: Zone::Utc }
+        Self { text: text.into(), parameters: Vec::new(), fields: None, body, zone: Zone::Utc, prints_interval: false }
     }
 
     /// The ledger is tried first, so nothing can stand in for one of its tables.
@@ -116,7 +118,8 @@ impl Prepared {
                 let parameters = kinds.map(|(n, kind)| types::declared(declared, n).unwrap_or(types::of_kind(kind)));
                 let parameters = parameters.collect();
                 let fields = Some(constants.headings.iter().map(Field::from).collect());
-                Some(Ok(Self { parameters, fields, ..Self::new(text, Body::Constants(constants)) }))
+                let prints_interval = constants.prints_interval;
+                Some(Ok(Self { parameters, fields, prints_interval, ..Self::new(text, Body::Constants(constants)) }))
             }
             Err(error)
                 if matches!(
@@ -138,7 +141,8 @@ impl Prepared {
             return Err(Problem::unsupported("arrays, except in = ANY($1)"));
         }
         let described = troth_sql::describe(&text, &declared_kinds(declared, catalogue)?, catalogue);
-        let Description { parameters: kinds, command } = described.map_err(|error| Problem::in_sql(&text, error))?;
+        let Description { parameters: kinds, command, prints_interval } =
+            described.map_err(|error| Problem::in_sql(&text, error))?;
         if lists.iter().any(|list| list.parameter >= kinds.len()) {
             return Err(Problem::unsupported("ANY here"));
         }
@@ -150,7 +154,10 @@ impl Prepared {
         let needs_server = !matches!(&command, Command::Select(plan) if plan.sources.is_empty() && plan.compound.as_ref().is_some_and(|query| !query.uses_now));
         let is_query = matches!(command, Command::Select(_) | Command::Explain(_));
         let (parameters, fields) = (parameters.collect(), fields(command, catalogue));
-        Ok((Self { parameters, fields, ..Self::new(&text, Body::Ledger { kinds, lists, is_query }) }, needs_server))
+        Ok((
+            Self { parameters, fields, prints_interval, ..Self::new(&text, Body::Ledger { kinds, lists, is_query }) },
+            needs_server,
+        ))
     }
 
     /// Whether a change of the schema could alter its result, though it names nothing new.

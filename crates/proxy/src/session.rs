@@ -32,7 +32,7 @@ pub struct Session<'a> {
     /// How many portals have been opened: in all, and until the last commit.
     portals_opened: u64,
     portals_committed: u64,
-    settings: Settings,
+    pub settings: Settings,
     transaction: Transaction,
 }
 
@@ -183,7 +183,7 @@ impl<'a> Session<'a> {
     }
 
     fn look<T>(&self, act: impl FnOnce(&Sight) -> T) -> T {
-        act(&Sight { catalogue: &self.ledger.catalogue(), settings: &self.settings })
+        act(&Sight { catalogue: &self.ledger.catalogue(), settings: &self.settings, now: None })
     }
 
     fn check_not_failed(&self) -> Checked<()> {
@@ -230,6 +230,10 @@ impl<'a> Session<'a> {
     fn run(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
         let done = |tag: &str| Progress::Done(tag.into());
         self.transaction.has_run |= matches!(statement.body, Body::Ledger { .. } | Body::Constants(_) | Body::Local(_));
+        if statement.prints_interval && self.settings.has_iso_intervals() {
+            return Err(Problem::unsupported("an interval as text under this IntervalStyle")
+                .hint("select the interval itself, or SET IntervalStyle = postgres"));
+        }
         match &statement.body {
             Body::Empty => Ok(done("")),
             Body::Ledger { is_query, .. } => {
@@ -255,8 +259,11 @@ impl<'a> Session<'a> {
                 Ok(Progress::Rows("SELECT", Rows::of(vec![texts.collect()])?))
             }
             Body::Local(query) => {
+                let is_repeatable = self.settings.is_repeatable();
+                let now =
+                    query.uses_now.then(|| self.transaction.fix_now(&mut self.ledger, is_repeatable)).transpose()?;
                 self.ledger.warrant = NO_WARRANT.into();
-                Ok(Progress::Rows("SELECT", self.look(|sight| query.run(values, sight))?))
+                Ok(Progress::Rows("SELECT", self.look(|sight| query.run(values, &Sight { now, ..*sight }))?))
             }
             Body::Copy { options, columns, statement, .. } => match values {
                 [Datum::Bytes(data)] => self.copy_in(statement, data, options, columns, is_last),

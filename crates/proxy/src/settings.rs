@@ -40,12 +40,11 @@ const UTC_NAMES: &[&str] = &[
 ];
 
 /// Each with the other spellings of its value. All are told to a client as it connects.
-const FIXED: [(&str, &str, &[&str]); 13] = [
+const FIXED: [(&str, &str, &[&str]); 12] = [
     ("server_version", VERSION, &[]),
     ("server_encoding", "UTF8", &[]),
     ("client_encoding", "UTF8", &["utf-8", "'utf-8'", "'utf8'", "unicode", "sql_ascii"]),
     ("DateStyle", "ISO, MDY", &["iso", "iso, ymd", "iso, dmy"]),
-    ("IntervalStyle", "postgres", &["iso_8601"]),
     ("TimeZone", "UTC", UTC_NAMES),
     ("integer_datetimes", "on", &[]),
     ("standard_conforming_strings", "on", &["true"]),
@@ -56,7 +55,8 @@ const FIXED: [(&str, &str, &[&str]); 13] = [
     ("quote_all_identifiers", "off", &["false"]),
 ];
 
-const USUAL: [(&str, &str); 12] = [
+const USUAL: [(&str, &str); 13] = [
+    ("IntervalStyle", "postgres"),
     ("application_name", ""),
     ("client_min_messages", "notice"),
     ("default_transaction_isolation", "read committed"),
@@ -91,7 +91,7 @@ type Changes = Vec<(String, [Option<String>; 2], Kept)>;
 
 impl<C> Settings<C> {
     pub fn get(&self, name: &str) -> Checked<&str> {
-        let usual = || USUAL.iter().find(|(known, _)| *known == name).map(|(_, value)| *value);
+        let usual = || USUAL.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, value)| *value);
         match self.local.get(name).or(self.session.get(name)) {
             _ if let Some((value, _)) = fixed(name) => Ok(value),
             Some(value) => Ok(value),
@@ -140,7 +140,7 @@ impl Settings {
     }
 
     pub fn reported(&self) -> impl Iterator<Item = (&str, String)> {
-        self.all().filter(|(name, _)| fixed(name).is_some() || *name == "application_name")
+        self.all().filter(|(name, _)| fixed(name).is_some() || ["application_name", "IntervalStyle"].contains(name))
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&str, String)> {
@@ -237,6 +237,10 @@ impl Settings {
         if zone.is_some_and(|zone| zone != "UTC") { Zone::Other } else { Zone::Utc }
     }
 
+    pub fn has_iso_intervals(&self) -> bool {
+        self.get("intervalstyle").is_ok_and(|style| style == "iso_8601")
+    }
+
     pub fn is_on(&self, name: &str) -> bool {
         self.get(name).is_ok_and(|value| value == "on")
     }
@@ -267,6 +271,10 @@ pub fn checked(name: &str, value: &str) -> Checked<String> {
             };
         }
         "troth.warrant" => None,
+        "intervalstyle" if matches!(&*word, "postgres_verbose" | "sql_standard") => {
+            return Err(Problem::new("0A000", "IntervalStyle is always postgres or iso_8601"));
+        }
+        "intervalstyle" => matches!(&*word, "postgres" | "iso_8601").then_some(&word[..]),
         "transaction_isolation" | "default_transaction_isolation" => {
             LEVELS.contains(&word.as_str()).then_some(&word[..])
         }

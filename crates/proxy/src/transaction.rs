@@ -184,6 +184,19 @@ impl Transaction {
         Ok(())
     }
 
+    /// What `now()` gives in all its queries. If none has fixed that, an empty one does.
+    pub fn fix_now(&mut self, ledger: &mut Ledger, is_repeatable: bool) -> Checked<Timestamp> {
+        if !self.has_read() || self.date.is_none() {
+            let earlier = self.intent.reads.take();
+            let fixed = self.fix_height(ledger, is_repeatable);
+            self.intent.reads = earlier.or(self.intent.reads.take());
+            fixed?;
+        }
+        let now = self.now.or(self.date).expect("an answer has a date");
+        self.now = Some(now).filter(|_| self.is_repeatable == Some(false));
+        Ok(now)
+    }
+
     fn note(&mut self, Reads { height, ranges }: Reads) {
         let known = &mut self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() }).ranges;
         for range in ranges {

@@ -127,6 +127,18 @@ pub fn put_values(row: Row, fields: &[Field], is_binary: impl Fn(usize) -> bool,
     Ok(())
 }
 
+/// As PostgreSQL prints it under `IntervalStyle = iso_8601`.
+pub fn iso_interval(troth_sql::Interval { months, days, micros }: troth_sql::Interval) -> String {
+    let part = |count: i64, unit| if count == 0 { String::new() } else { format!("{count}{unit}") };
+    let date = part((months / 12).into(), 'Y') + &part((months % 12).into(), 'M') + &part(days.into(), 'D');
+    let minutes = micros / 60_000_000;
+    let mut time = part(minutes / 60, 'H') + &part(minutes % 60, 'M');
+    if micros % 60_000_000 != 0 || date.is_empty() && time.is_empty() {
+        time += &format!("{}S", troth_model::time::from_micros(micros % 60_000_000));
+    }
+    if time.is_empty() { format!("P{date}") } else { format!("P{date}T{time}") }
+}
+
 pub fn is_decimal(oid: Oid) -> bool {
     matches!(oid, NUMERIC | FLOAT4 | FLOAT8)
 }

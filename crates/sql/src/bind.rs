@@ -56,10 +56,11 @@ pub fn command(
 }
 
 pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
-    let (command, parameters) = parameter::describe(declared, |unbound| {
-        bind(Binder { unbound: Some(unbound), ..Binder::new(&[]) }, statement, catalogue).map(|(command, _)| command)
+    let ((command, prints_interval), parameters) = parameter::describe(declared, |unbound| {
+        bind(Binder { unbound: Some(unbound), ..Binder::new(&[]) }, statement, catalogue)
+            .map(|(command, _)| (command, unbound.1.get()))
     })?;
-    Ok(Description { parameters, command })
+    Ok(Description { parameters, command, prints_interval })
 }
 
 fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<(Command, bool)> {

@@ -179,6 +179,8 @@ pub struct Description {
     pub parameters: Vec<Kind>,
     /// As if every parameter were NULL. It is good for its headings, and must not be run.
     pub command: Command,
+    /// Whether it turns an interval into text, which PostgreSQL does by its `IntervalStyle`.
+    pub prints_interval: bool,
 }
 
 /// Reads one statement without values for its parameters. One that is not `declared` takes the type of what it meets.

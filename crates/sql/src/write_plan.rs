@@ -121,6 +121,13 @@ impl WritePlan {
     /// `found` is the answer to [`Self::read`]. `last_id` counts only if there is a [`Self::read_of_greatest_id`].
     pub fn resolve(&self, found: Vec<Vec<Datum>>, last_id: i128) -> Result<ResolvedWrite, ValueError> {
         let found = as_rows(found);
+        // An error on the foreseen values says more than a refusal does.
+        let needs_ids = self.needs_foreseen_ids(&found, last_id);
+        let resolved = self.resolve_rows(found, last_id, !self.is_for_effect || needs_ids == Ok(true))?;
+        needs_ids.map(|_| resolved)
+    }
+
+    fn resolve_rows(&self, found: Vec<Row>, last_id: i128, guards_ids: bool) -> Result<ResolvedWrite, ValueError> {
         let (mut statements, mut guarded) = (vec![self.statement.clone()], None);
         let mut rows = match (&self.statement, &self.on_conflict) {
             (Statement::Insert { rows, .. }, Some(conflict)) => {
@@ -134,7 +141,7 @@ impl WritePlan {
             }
             _ => found,
         };
-        statements.extend(self.number(&mut rows, last_id)?);
+        statements.extend(self.number(&mut rows, last_id)?.into_iter().filter(|_| guards_ids));
         rows.iter_mut().for_each(|row| self.fill_in(row));
         Ok(ResolvedWrite { statements, guarded, returned: self.returned(&rows)?, count: rows.len() as u64 })
     }

@@ -63,7 +63,7 @@ impl Connection<'_> {
         }
         for row in rows {
             self.session.ledger.check_cancelled()?;
-            options.put_row(row?, columns, &mut data)?;
+            options.put_row(self.styled(row?, columns, |_| options.format == Format::Binary), columns, &mut data)?;
             self.wire.send(CopyData::new(data.split().freeze()));
         }
         options.put_trailer(&mut data);

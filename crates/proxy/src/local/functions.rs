@@ -19,8 +19,7 @@ use sqlparser::ast::{
     self, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
     Ident,
 };
-use std::time::SystemTime;
-use troth_model::Datum;
+use troth_model::{Cell, Datum, Type};
 use troth_sql::{Builtin, Class, Operand};
 
 pub const AGGREGATES: [&str; 8] = ["count", "sum", "min", "max", "bool_and", "bool_or", "array_agg", "string_agg"];
@@ -113,8 +112,7 @@ impl Runtime {
             }
             ("set_config", _) => return Err(no_function(name)),
             ("now" | "current_timestamp", []) => {
-                let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                types::text(Datum::Time(seconds as i64)).into()
+                self.now.and_then(|now| types::text(Datum::new(&Type::NOW, Cell::Int(now.int())))).into()
             }
             ("pg_backend_pid", []) => i64::from(std::process::id()).into(),
             ("pg_is_in_recovery" | "pg_is_other_temp_schema" | "pg_relation_is_publishable", _) => false.into(),

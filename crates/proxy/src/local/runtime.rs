@@ -27,6 +27,7 @@ self_cell::self_cell!(
 pub struct Runtime {
     known: Known,
     pub settings: Settings<()>,
+    pub now: Option<troth_model::Timestamp>,
     pub steps_max: usize,
     steps: AtomicUsize,
     last_problem: Mutex<Option<Problem>>,
@@ -37,9 +38,14 @@ pub fn too_much_work() -> Problem {
 }
 
 impl Runtime {
-    pub fn new(catalogue: &Catalogue, settings: &Settings, steps_max: usize) -> Self {
+    pub fn new(
+        catalogue: &Catalogue,
+        settings: &Settings,
+        now: Option<troth_model::Timestamp>,
+        steps_max: usize,
+    ) -> Self {
         let known = Known::new(catalogue.clone(), |catalogue| Objects::new(catalogue));
-        Self { known, settings: settings.snapshot(), steps_max, steps: 0.into(), last_problem: None.into() }
+        Self { known, settings: settings.snapshot(), now, steps_max, steps: 0.into(), last_problem: None.into() }
     }
 
     pub fn objects(&self) -> &Objects<'_> {

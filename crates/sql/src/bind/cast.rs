@@ -108,6 +108,7 @@ impl Binder<'_> {
     pub(super) fn printed(&self, (formula, kind): Typed, span: Span) -> Checked<Formula> {
         self.refuse_outside_utc(kind == Kind::TIME, span)?;
         self.note_labels_as_text(&kind);
+        self.unbound.iter().filter(|_| kind == Kind::Interval).for_each(|unbound| unbound.1.set(true));
         Ok(if kind.is_text() { formula } else { Callee::Cast(kind, Kind::TEXT).of(vec![formula]) })
     }
 

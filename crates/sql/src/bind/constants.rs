@@ -12,6 +12,8 @@ use crate::{Formula, Heading, Kind, SqlError, Zone, grammar};
 pub struct Constants {
     pub parameters: Vec<Kind>,
     pub headings: Vec<Heading>,
+    /// See [`crate::Description::prints_interval`].
+    pub prints_interval: bool,
     text: String,
     items: Vec<Item>,
 }
@@ -20,11 +22,13 @@ impl Constants {
     /// A parameter that is not `declared` takes the type of what it meets.
     pub fn describe(text: &str, declared: &[Option<Kind>], catalogue: &Catalogue) -> Result<Constants, SqlError> {
         let described = grammar::select_list(text).and_then(|items| {
-            let (columns, parameters) = parameter::describe(declared, |unbound| {
-                Binder { all_tables: catalogue.tables(), unbound: Some(unbound), ..Binder::new(&[]) }.constants(&items)
+            let ((columns, prints_interval), parameters) = parameter::describe(declared, |unbound| {
+                Binder { all_tables: catalogue.tables(), unbound: Some(unbound), ..Binder::new(&[]) }
+                    .constants(&items)
+                    .map(|columns| (columns, unbound.1.get()))
             })?;
             let headings = columns.into_iter().map(|(heading, _)| heading).collect();
-            Ok(Constants { parameters, headings, text: text.to_owned(), items })
+            Ok(Constants { parameters, headings, prints_interval, text: text.to_owned(), items })
         });
         described.map_err(|mistake| mistake.within(text))
     }

@@ -15,13 +15,13 @@ use crate::{Command, Kind};
 /// As many as PostgreSQL's protocol can count.
 const PARAMETERS_MAX: usize = u16::MAX as usize;
 
-/// The types that are known so far.
+/// The types that are known so far, and whether the statement turns an interval into text.
 #[derive(Clone)]
-pub struct Unbound(RefCell<Vec<Option<Kind>>>);
+pub struct Unbound(RefCell<Vec<Option<Kind>>>, pub std::cell::Cell<bool>);
 
 /// Returns what `bind` makes of a statement whose parameters have no values, and the parameters' types.
 pub fn describe<T>(declared: &[Option<Kind>], bind: impl FnOnce(&Unbound) -> Checked<T>) -> Checked<(T, Vec<Kind>)> {
-    let unbound = Unbound(RefCell::new(declared.to_vec()));
+    let unbound = Unbound(RefCell::new(declared.to_vec()), false.into());
     let bound = bind(&unbound)?;
     let kinds = unbound.0.into_inner().into_iter().zip(1..).map(|(kind, number)| {
         let unused = || Span::default().mistake(format!("${number} is not used"), "count from $1, without gaps");

@@ -52,7 +52,7 @@ impl WritePlan {
             *id = admitted(number.try_into().ok().map(Value::Int), &self.table.columns[column.index()])?;
             last = Some(id.clone());
         }
-        let Some(last) = last.filter(|_| !self.is_for_effect) else { return Ok(Vec::new()) };
+        let Some(last) = last else { return Ok(Vec::new()) };
         let guard = |comparison, count| {
             Statement::Guard(Guard::of_count(
                 self.table_id,

@@ -225,6 +225,11 @@ fn a_write_whose_returning_fails_on_a_generated_value_is_not_sent() {
         "INSERT INTO tickets (n) VALUES (0) RETURNING id::text::int",
         "UPDATE notes SET words = 'a' RETURNING height(_since) / n",
         "UPDATE notes SET at = now() RETURNING extract(year FROM at) / n",
+        // These pass on the foreseen values, and could fail on the true ones.
+        "INSERT INTO tickets (n) VALUES (0) RETURNING left(id::text, 8)::int",
+        "UPDATE notes SET at = now() RETURNING 1 / (extract(second FROM at) - 59.5)",
+        "UPDATE notes SET at = now() RETURNING CASE WHEN extract(second FROM at) = 59.5 THEN 1 / n END",
+        "UPDATE notes SET words = 'a' RETURNING height(_since)::smallint",
     ] {
         assert!(troth_sql::parse(sql, &[], chain.catalogue()).is_ok(), "{sql}");
         assert!(chain.run(&mut Session::default(), sql).is_err(), "{sql}");
@@ -233,9 +238,26 @@ fn a_write_whose_returning_fails_on_a_generated_value_is_not_sent() {
 
 #[test]
 fn a_write_does_not_abort_because_its_returning_was_tried() {
-    for sql in ["INSERT INTO notes (n) VALUES (1) RETURNING id / n", "UPDATE notes SET at = now() RETURNING at::date"] {
+    for sql in [
+        "INSERT INTO notes (n) VALUES (1) RETURNING id / n",
+        "INSERT INTO notes (n) VALUES (1) RETURNING id + 1, id::int, 'INV-' || lpad(id::text, 6, '0'), height(_since)",
+        "INSERT INTO tickets (n) VALUES (1) RETURNING id::text, upper(left(replace(id::text, '-', ''), 8))",
+        "UPDATE notes SET at = now() RETURNING at::date",
+        "UPDATE notes SET at = now() RETURNING at + INTERVAL '1 month', to_char(at, 'YYYY-MM'), date_trunc('hour', at)",
+        "UPDATE notes SET at = now() RETURNING extract(epoch FROM at)::bigint * 1000, extract(hour FROM at)::int",
+    ] {
         let ending = end_after(&mut TestChain::new(SCHEMA), "INSERT INTO notes (n) VALUES (1)", sql);
         assert_eq!(ending, Ending::Committed, "{sql}");
+    }
+}
+
+#[test]
+fn a_write_whose_returning_fails_on_a_later_id_does_not_commit_with_that_id() {
+    for output in ["1 / (id - 2)", "(id + 32766)::smallint", "chr((2 - id)::int)"] {
+        let sql = format!("INSERT INTO notes (n) VALUES (1) RETURNING {output}");
+        for (rival, commits) in [("INSERT INTO notes (n) VALUES (1)", false), ("DELETE FROM notes", true)] {
+            assert_eq!(end_after(&mut TestChain::new(SCHEMA), rival, &sql) == Ending::Committed, commits, "{sql}");
+        }
     }
 }
 

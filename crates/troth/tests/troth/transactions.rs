@@ -294,3 +294,14 @@ fn a_duplicate_fails_its_own_statement_and_a_savepoint_undoes_that() {
     let deferred = site.sql_with(&["--defer-checks"], "BEGIN; INSERT INTO funds (id, charity) VALUES (7, 1); COMMIT");
     assert!(deferred.code == 3 && deferred.stdout.contains("proven_at"), "{}", deferred.stdout);
 }
+
+#[test]
+fn a_write_whose_returning_fails_only_for_its_own_uuid_stores_nothing() {
+    let mut site = Site::new();
+    site.write("schema.sql", "CREATE TABLE t (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT)");
+    site.up(&["--servers", "1", "--schema", "schema.sql"]);
+    // The cast fails unless the UUID begins with eight decimal digits.
+    let rows = ["(0)"; 20].join(", ");
+    assert_ne!(site.sql(&format!("INSERT INTO t (n) VALUES {rows} RETURNING left(id::text, 8)::int")).code, 0);
+    assert_eq!(site.rows("SELECT count(*) FROM t"), json!([[0]]), "the rows are stored");
+}

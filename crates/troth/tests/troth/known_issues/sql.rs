@@ -59,13 +59,3 @@ fn a_phone_gets_a_short_answer_that_no_index_serves() {
     assert_eq!(site.rows(query), json!([[1]]));
     assert_ne!(site.sql_with(&["--max-proof", "8"], query).statuses(), ["refused"], "G50: its proof has every row");
 }
-
-#[test]
-#[should_panic(expected = "W8:")]
-fn a_write_whose_returning_fails_only_for_its_own_uuid_stores_nothing() {
-    let site = site_with("id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT", "n\n");
-    // The cast fails unless the UUID begins with eight decimal digits.
-    let rows = ["(0)"; 20].join(", ");
-    assert_ne!(site.sql(&format!("INSERT INTO t (n) VALUES {rows} RETURNING left(id::text, 8)::int")).code, 0);
-    assert_eq!(site.rows("SELECT count(*) FROM t"), json!([[0]]), "W8: the rows are stored");
-}

@@ -44,3 +44,37 @@ fn now_stands_still_within_a_transaction_whose_queries_show_the_present() {
     let (times, heights): (Vec<_>, Vec<_>) = shown.lines().filter_map(|line| line.split_once('|')).unzip();
     assert!(times[0] == times[1] && (times[0] == times[2]) == (heights[0] == heights[2]), "{shown}");
 }
+
+#[test]
+fn now_stands_still_in_queries_on_the_catalogues() {
+    let site = Site::openhand(1);
+    let (proxy, local, proven) = (Proxy::start(&site, &[]), "SELECT now(), version()", "SELECT now(), 1");
+    for begin in ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"] {
+        for [first, second] in [[local, local], [local, proven], [proven, local]] {
+            let commands = [begin, first, "\\! sleep 2", second].map(|command| ["-c", command]).concat();
+            let shown = super::said(std::process::Command::new("psql").args(commands).args(["-XAtq", &proxy.url()]));
+            let times = Vec::from_iter(shown.ok().lines().filter_map(|line| Some(line.split_once('|')?.0)));
+            assert_eq!(times[0], times[1], "{begin}; {first}; {second}");
+        }
+    }
+}
+
+#[test]
+fn an_interval_is_shown_in_the_style_that_was_set() {
+    let site = Site::openhand(1);
+    let (proxy, postgres) = (Proxy::start(&site, &[]), super::against_postgres::oracle::Server::start());
+    let intervals = ["0", "1 day", "14 months -3 days 04:05:06.5", "-1 year -00:00:00.25", "100 hours", "-90 seconds"];
+    let list = intervals.map(|text| format!("INTERVAL '{text}'")).join(", ");
+    let sql = format!(
+        "SET IntervalStyle = ISO_8601; SHOW IntervalStyle; SELECT {list}; COPY (SELECT {list}) TO STDOUT; \
+         RESET IntervalStyle; SELECT {list}"
+    );
+    let wanted = super::said(std::process::Command::new("psql").args(["-XAt", &postgres.url(), "-c", &sql]));
+    assert_eq!(proxy.psql(&sql).ok(), wanted.ok());
+    for query in ["SELECT INTERVAL '1 day'::text", "SELECT (SELECT 'a' || id * INTERVAL '1 day') FROM funds"] {
+        assert!(
+            proxy.psql(query).is_ok
+                && proxy.psql(&format!("SET IntervalStyle = iso_8601; {query}")).err.contains("0A000")
+        );
+    }
+}
