@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # DB9: a lone write failed if its messages ended near 8 KiB
@@ -15,3 +15,7 @@ state: partly fixed
 **Test.** `troth-proxy: wire::a_sync_that_has_arrived_is_seen_wherever_the_buffer_ends`. A Sync that has not arrived is [DF8](2027-01-09-bug-DF8-a-late-sync-fails-a-lone-write.md).
 
 **Cost.** Three system calls for an Execute that is followed by a Flush or a Close.
+
+## The second fix
+
+A write that would be refused because no Sync has arrived now waits a second for one. No other statement waits, so this delays only an error. The test is `a_lone_write_returns_its_uuid_although_its_sync_comes_apart_from_its_flush`.

@@ -1,5 +1,5 @@
 ---
-state: open
+state: partly fixed
 ---
 
 # DF8: a lone write fails if its Sync is late
@@ -13,3 +13,7 @@ state: open
 **Not fixed.** A short wait would only narrow the race, and would delay each driver that awaits the replies to a Flush.
 
 **Tests.** `a_lone_write_returns_its_uuid_although_its_sync_is_late` is expected to fail. DB9's test relied on all its bytes arriving together. It now waits until they have, and so runs on the proxy's socket alone.
+
+## A Sync that is on its way
+
+The proxy now [waits for it](2027-01-09-bug-DB9-a-lone-write-failed-at-certain-lengths.md), which covers pg8000. A driver that awaits the rows first is still refused, until a transaction can know its generated values at once.

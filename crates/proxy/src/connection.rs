@@ -233,7 +233,14 @@ impl Connection<'_> {
                 let name = execute.name.unwrap_or_default();
                 let mut portal = self.session.take_portal(&name)?;
                 self.copy_in(&mut portal)?;
-                self.session.start(&mut portal, self.wire.is_at_sync())?;
+                let is_last = self.wire.is_at_sync();
+                match self.session.start(&mut portal, is_last) {
+                    // Only a transaction's last write can return a generated time or UUID, and its Sync may be on its way.
+                    Err(problem) if problem.needs_to_be_alone && !is_last && self.wire.is_at_sync_soon() => {
+                        self.session.start(&mut portal, true)?
+                    }
+                    started => started?,
+                }
                 if self.wire.is_at_flush() {
                     self.session.check_key()?;
                 }

@@ -17,6 +17,8 @@ pub struct Problem {
     pub code: &'static str,
     /// See [`SqlError::may_be_outdated`].
     pub may_be_outdated: bool,
+    /// Whether a write was refused, with no effect, because its transaction seemed to go on after it.
+    pub needs_to_be_alone: bool,
     message: String,
     hint: Option<String>,
     /// In characters, counted from 1.
@@ -25,7 +27,14 @@ pub struct Problem {
 
 impl Problem {
     pub fn new(code: &'static str, message: impl Display) -> Self {
-        Self { code, may_be_outdated: false, message: message.to_string(), hint: None, position: None }
+        Self {
+            code,
+            may_be_outdated: false,
+            needs_to_be_alone: false,
+            message: message.to_string(),
+            hint: None,
+            position: None,
+        }
     }
 
     pub fn unsupported(what: impl Display) -> Self {
@@ -138,7 +147,7 @@ impl From<Invalid> for Problem {
     fn from(invalid: Invalid) -> Self {
         match invalid {
             Invalid::Answer(error) => Error::Answer(error).into(),
-            Invalid::Unforeseeable(_) => Self::new("0A000", invalid),
+            Invalid::Unforeseeable(_) => Self { needs_to_be_alone: true, ..Self::new("0A000", invalid) },
             other => Self::new("25000", other),
         }
     }

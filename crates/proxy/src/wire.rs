@@ -6,6 +6,8 @@ use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request}
 use std::{
     io::{self, BufReader, Read, Write},
     net::TcpStream,
+    thread,
+    time::Duration,
 };
 
 /// Room for a script of several statements of the greatest length.
@@ -17,6 +19,8 @@ const OPENING_BYTES_MAX: usize = 10_000;
 const UNSENT_BYTES_MAX: usize = 64 << 10;
 /// Ample for the messages that a driver puts between Execute and Sync.
 const PEEK_BYTES: usize = 1 << 10;
+const LATE_SYNC_LOOKS: usize = 100;
+const LATE_SYNC_PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Wire {
     socket: BufReader<TcpStream>,
@@ -99,6 +103,14 @@ impl Wire {
             next = next[1..].get(u32::from_be_bytes([a, b, c, d]) as usize..).unwrap_or_default();
         }
         next.first() == Some(&b'S')
+    }
+
+    /// The same, but it waits a while for a Sync that follows a Flush. A client that awaits its replies first sends none.
+    pub fn is_at_sync_soon(&mut self) -> bool {
+        (0..LATE_SYNC_LOOKS).any(|_| {
+            thread::sleep(LATE_SYNC_PAUSE);
+            self.is_at_sync()
+        })
     }
 
     /// The start of what has arrived and has not been received. It waits only for the first byte.

@@ -26,7 +26,9 @@ fn assert_nothing_was_sent(site: &Site) {
 #[test]
 fn a_write_that_is_cut_off_at_any_byte_is_not_sent_and_the_run_fails() {
     let site = Site::openhand(1);
-    for script in ["DELETE FROM funds WHERE id = 70 AND name = 'é' ;", "BEGIN; UPDATE funds SET budget = 10; COMMIT"] {
+    for script in
+        ["DELETE FROM funds WHERE id = 70 AND name = 'é' ;", "BEGIN; UPDATE funds SET budget = 10 WHERE id = 7; COMMIT"]
+    {
         for end in 1..script.len() {
             let cut = &script.as_bytes()[..end];
             for output in [from_file(&site, &[], cut), site.pipe(&[], cut)] {

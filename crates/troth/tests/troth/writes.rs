@@ -89,7 +89,9 @@ fn a_transaction_is_all_or_nothing() {
     assert_eq!(run(&[&first, "INSERT nonsense;", &second, "COMMIT;"]), ["ok", "ok", "invalid", "ok", "invalid"]);
     assert_eq!(run(&[&first, "BEGIN;", "COMMIT;"]), ["ok", "ok", "invalid", "invalid"]);
     assert_eq!(run(&[&first, "SELECT 1 / budget FROM funds;", "COMMIT;"]), ["ok", "ok", "refused", "invalid"]);
-    assert_eq!(run(&[&first, &payment(2, 2, 8, 20), "COMMIT;"]), ["ok", "ok", "ok", "rejected"]);
+    assert_eq!(run(&[&first, &payment(2, 2, 8, 20), "COMMIT;"]), ["ok", "ok", "rejected", "invalid"]);
+    let deferred = site.pipe(&["--defer-checks"], format!("BEGIN; {first}{} COMMIT;", payment(2, 2, 8, 20)));
+    assert_eq!(deferred.statuses(), ["ok", "ok", "ok", "rejected"]);
     assert_eq!(run(&[&first]), ["ok", "ok"]);
     assert_eq!(site.rows("SELECT id FROM entries"), json!([]));
 
@@ -128,7 +130,7 @@ fn a_transaction_whose_begin_was_refused_commits_nothing() {
     assert_eq!(run("BEGIN ISOLATION LEVEL REPEATABLE READ; WRITE; ROLLBACK"), "ok ok ok");
     assert_eq!(run("START TRANSACTION READ ONLY, NOT DEFERRABLE; WRITE; COMMIT"), "ok invalid invalid");
     assert_eq!(run("BEGIN; BEGIN; COMMIT; WRITE; COMMIT"), "ok invalid invalid ok invalid");
-    assert_eq!(run("BEGIN; SAVEPOINT a; WRITE; ROLLBACK TO a; WRITE; COMMIT"), "ok invalid ok invalid ok invalid");
+    assert_eq!(run("BEGIN; SAVEPOINT a; WRITE; ROLLBACK TO b; COMMIT"), "ok ok ok invalid invalid");
     assert_eq!(run("BEGIN; COMMIT AND CHAIN; WRITE; ROLBACK; WRITE; ROLLBACK"), "ok invalid ok invalid ok ok");
     assert_eq!(site.rows("SELECT id FROM entries"), json!([]));
 
@@ -136,7 +138,7 @@ fn a_transaction_whose_begin_was_refused_commits_nothing() {
     let others = "SELEKT 1; SELECT begin FROM funds; INSERT INTO funds VALUES ('begin') RETURNING id; WRITE;";
     assert_eq!(run(others), "invalid invalid invalid committed");
     assert_eq!(run("BEGN; BEGIN; ROLLBACK; DELETE FROM entries;"), "invalid invalid ok committed");
-    assert_eq!(run("BEGIN; SAVEPOINT a; COMMIT; WRITE;"), "ok invalid invalid committed");
+    assert_eq!(run("BEGIN; SAVEPOINT a b; COMMIT; WRITE;"), "ok invalid invalid committed");
     assert_eq!(run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE ; DELETE FROM entries; END"), "ok ok committed");
 }
 

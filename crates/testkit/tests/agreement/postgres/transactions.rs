@@ -96,7 +96,7 @@ fn write(dice: &Dice) -> String {
     let gift = || format!("{}, {}, {}, {}", dice.within(0..=6), dice.within(1..=3), small(), small());
     let note = || format!("{}, {}, {}, {}", dice.within(0..=6), small(), dice.pick(&["1", "NULL"]), small());
     let change = dice.within(-6..=4);
-    let write = match dice.below(26) {
+    let write = match dice.below(28) {
         0..=3 => format!("INSERT INTO funds VALUES {}", rows(&|| fund(dice.pick(&[1, 1, 1, 1, 2])))),
         4..=6 => format!("INSERT INTO gifts VALUES {}", rows(&gift)),
         7..=8 => format!("INSERT INTO notes VALUES {}", rows(&note)),
@@ -119,6 +119,8 @@ fn write(dice: &Dice) -> String {
         22 => format!("UPDATE notes SET up = {} WHERE id >= {id}", small()),
         23 => format!("INSERT INTO gifts VALUES {} ON CONFLICT (fund, n) DO NOTHING", rows(&gift)),
         24 => format!("INSERT INTO gifts VALUES ({}) ON CONFLICT (fund, n) DO UPDATE SET a = excluded.a", gift()),
+        25 => format!("UPDATE funds SET spare = {} WHERE id = {other}", dice.pick(&["NULL", "4"])),
+        26 => format!("UPDATE funds SET budget = spare WHERE charity = 1 AND id >= {id}"),
         _ => format!(
             "INSERT INTO funds VALUES ({}) ON CONFLICT (id) DO UPDATE SET budget = funds.budget + {change}",
             fund(1)

@@ -396,6 +396,19 @@ fn a_flushed_write_that_breaks_a_rule_over_sums_is_rejected_at_its_sync() {
 }
 
 #[test]
+fn a_lone_write_returns_its_uuid_although_its_sync_comes_apart_from_its_flush() {
+    let site = site_on("CREATE TABLE t (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), body TEXT);");
+    let proxy = Proxy::start(&site, &KEY);
+    let mut socket = TcpStream::connect(("127.0.0.1", proxy.port)).unwrap();
+    let write = parse("", "INSERT INTO t (body) VALUES ('a') RETURNING id");
+    socket.write_all(&[STARTUP, &write, &bind("", ""), &execute("", 0), &message(b'H', &[])].concat()).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    socket.write_all(&[sync(), message(b'X', &[])].concat()).unwrap();
+    socket.read_to_end(&mut Vec::new()).unwrap();
+    assert_eq!(proxy.psql("SELECT body FROM t").ok(), "a\n");
+}
+
+#[test]
 #[should_panic(expected = "DF8:")]
 fn a_lone_write_returns_its_uuid_although_its_sync_is_late() {
     let site = site_on("CREATE TABLE t (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), body TEXT);");

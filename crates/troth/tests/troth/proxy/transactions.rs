@@ -32,7 +32,7 @@ fn discard_all_fails_the_writes_before_it_in_its_message() {
 #[test]
 fn a_query_shows_no_own_write_that_overflows_its_column() {
     let said = run(&["BEGIN", "UPDATE t SET n = n + 1 WHERE id = 1", "SELECT n FROM t"]);
-    assert!(said.out.is_empty() && said.err.contains("overflow"), "{}{}", said.out, said.err);
+    assert!(said.out.is_empty() && said.err.contains("must be a SMALLINT"), "{}{}", said.out, said.err);
 }
 
 #[test]

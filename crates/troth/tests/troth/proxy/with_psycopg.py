@@ -329,7 +329,9 @@ def uncountable():
     connection.execute(f"INSERT INTO pairs VALUES {rows}")
     connection.commit()
     same(connection.execute("UPDATE pairs SET n = n + 1").rowcount, 700)
-    # The first one's rows are too many to read back, so the second one's cannot be counted.
+    same(connection.execute("UPDATE pairs SET n = n + 1").rowcount, 700)
+    # After a savepoint a count is a query, and the earlier writes' rows are too many for a query to read back.
+    connection.execute("SAVEPOINT a")
     fails("54000", connection.execute, "UPDATE pairs SET n = n + 1")
     connection.commit()
     same(one(connection, "SELECT sum(n) FROM pairs"), 0)
