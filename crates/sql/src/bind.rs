@@ -65,7 +65,7 @@ pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Ca
 
 fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<(Command, bool)> {
     let noted = RefCell::default();
-    let mut binder = Binder {
+    let binder = Binder {
         all_tables: catalogue.tables(),
         rules: catalogue.rules(),
         labels_as_text: Some(&noted),
@@ -78,6 +78,20 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
             plan.labels_as_text = noted.borrow().clone();
             if let Statement::Select(_) = statement { Command::Select(plan) } else { Command::Explain(plan) }
         }
+        _ => other_than_query(binder, statement, catalogue)?,
+    };
+    Ok((command, !noted.take().is_empty()))
+}
+
+/// It stays a function so that crates/wasm/deferred.txt can name it.
+#[inline(never)]
+fn other_than_query<'a>(
+    mut binder: Binder<'a>,
+    statement: &'a Statement,
+    catalogue: &'a Catalogue,
+) -> Checked<Command> {
+    Ok(match statement {
+        Statement::Select(_) | Statement::Explain(_) => unreachable!("a query is bound by the caller"),
         Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => binder.write(statement, catalogue)?,
         Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
         Statement::Grant { .. } | Statement::AlterKey { .. } | Statement::Revoke { .. } | Statement::Replace { .. }
@@ -97,8 +111,7 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         Statement::Commit => Command::Commit,
         Statement::Rollback => Command::Rollback,
         Statement::Savepoint(action, name) => Command::Savepoint(*action, name.text.clone()),
-    };
-    Ok((command, !noted.take().is_empty()))
+    })
 }
 
 fn bytes_of(parameter: &Datum) -> usize {

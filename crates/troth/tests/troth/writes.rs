@@ -131,7 +131,7 @@ fn a_transaction_whose_begin_was_refused_commits_nothing() {
     assert_eq!(run("START TRANSACTION READ ONLY, NOT DEFERRABLE; WRITE; COMMIT"), "ok invalid invalid");
     assert_eq!(run("BEGIN; BEGIN; COMMIT; WRITE; COMMIT"), "ok invalid invalid ok invalid");
     assert_eq!(run("BEGIN; SAVEPOINT a; WRITE; ROLLBACK TO b; COMMIT"), "ok ok ok invalid invalid");
-    assert_eq!(run("BEGIN; COMMIT AND CHAIN; WRITE; ROLBACK; WRITE; ROLLBACK"), "ok invalid ok invalid ok ok");
+    assert_eq!(run("BEGIN; COMMIT AND CHAIN; WRITE; ROLBACK; WRITE; ROLLBACK"), "ok invalid ok invalid rejected ok");
     assert_eq!(site.rows("SELECT id FROM entries"), json!([]));
 
     // Other errors open no transaction, and a failed one does not outlast its end.

@@ -136,7 +136,8 @@ export async function fromPackage(net: string): Promise<Client> {
   return {
     run: (statements, beforeCommit) =>
       (beforeCommit ? transact(statements, beforeCommit) : runAlone(statements.join())).catch((error) => {
-        if (error instanceof TrothError && ["invalid", "rejected"].includes(error.kind)) return { error: error.message };
+        if (error instanceof TrothError && ["invalid", "rejected"].includes(error.kind))
+          return { error: error.message };
         throw error;
       }),
     async save(query, file) {
