@@ -32,7 +32,7 @@ struct Run {
 
 fn run(origin: Origin, text: &[u8]) -> Run {
     let mut script = Script::from_text(origin, text);
-    let mut session = Session::default();
+    let mut session = Session::without_checks();
     let mut run = Run::default();
     while let Some(statement) = script.next_statement(session.is_in_transaction()).unwrap() {
         let action = if statement.damage.is_some() {
