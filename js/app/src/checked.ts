@@ -118,7 +118,7 @@ export function useChecked<T>(question: Question<T>, subject: string, extent?: u
 }
 
 /** The first statement is about the present. The others wait for it, and are about its height. */
-function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
+export function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
   let first: Promise<Warrant> | undefined;
   async function query<Row>(statement: (asOf: Sql) => Sql, height?: bigint) {
     const asOf = height === undefined ? sql`` : sql`FOR SYSTEM_TIME AS OF HEIGHT ${height}`;

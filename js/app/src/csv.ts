@@ -4,7 +4,7 @@ import type { Value } from "troth";
 import { decimal } from "./money";
 import { iso } from "./words";
 
-const MONEY = ["amount", "reversed_amount", "budget"];
+const MONEY = ["amount", "reversed_amount", "former_amount", "app:former_amount", "budget"];
 
 const STARTS_FORMULA = /^["\s]*[=+\-@＝＋－＠]/;
 /** Text that can end neither a string nor a cell, wherever it is split. Excel's strings hold at most 255 characters. */

@@ -117,3 +117,6 @@ export function monthFields(month: number) {
   const first = (month: number) => new Date(0).setUTCFullYear(0, month);
   return { since: text(first(month)), until: text(first(month + 1) - DAY_MS) };
 }
+
+/** A reversal is never dated before its entry, and passes every other part of a filter that its entry passes. */
+export const fromFirstDay = (scope: Sql, filter: Filter) => condition(scope, { ...filter, until: undefined });

@@ -167,10 +167,10 @@ export function insertion(entry: Entry): Sql {
       VALUES (${values}, ${sql.list([reverses, -amount, entry.reversed_at ?? null])})`;
 }
 
-/** Several entries may each bring the same new payee. If another payee has drawn its number, the entry must not go to that one. */
-export const payeeInsertion = ({ charity, party }: Entry, name: string) => [
-  sql`INSERT INTO payees (charity, id, name) VALUES (${sql.list([charity, party, name])}) ON CONFLICT DO NOTHING`,
-  sql`ASSERT (SELECT count(*) FROM payees WHERE charity = ${charity} AND id = ${party} AND name = ${name}) = 1`,
+/** It fails unless the charity still has `payeeCount` payees, since one that was added meanwhile may be the same. */
+export const payeeInsertion = ({ charity, party }: Entry, name: string, payeeCount: bigint) => [
+  sql`ASSERT (SELECT count(*) FROM payees WHERE charity = ${charity}) = ${payeeCount}`,
+  sql`INSERT INTO payees (charity, id, name) VALUES (${sql.list([charity, party, name])})`,
 ];
 
 export async function inBatches<Row>(

@@ -4,7 +4,7 @@
 // lets names change, and a name that was given afterwards is marked.
 
 import { type Sql, sql, TrothError } from "troth";
-import type { Ask } from "./checked";
+import type { Ask, AskAsOf } from "./checked";
 import { type Entry, type Fund, inBatches } from "./ledger";
 import { trusted } from "./trust";
 
@@ -77,24 +77,29 @@ export async function withNames<Row extends Written>(ask: Ask, rows: Row[]): Pro
   return rows.map((row) => ({ ...row, names: { payee: payeeOf(row), category: categoryOf(row) } }));
 }
 
-/** A charity may have thousands of payees, so it asks only for those that were named after the `known` ones. */
 export async function choicesOf(ask: Ask, charity: bigint, known?: Choices): Promise<Choices | undefined> {
   if (!(await hasNames())) return undefined;
-  const last = known?.payees.at(-1);
-  const isNew = last ? sql`AND _since > ${last.since}` : sql``;
-  const [added, categories] = await Promise.all([
-    ifThereIs("payees", (table) =>
-      ask<Name & { since: bigint }>(
-        (asOf) =>
-          sql`SELECT id, name, _since AS since FROM ${table} ${asOf} WHERE charity = ${charity} ${isNew} ORDER BY _since`,
-      ),
-    ),
+  const [payees, categories] = await Promise.all([
+    presentPayees(ask, charity, known?.payees),
     ifThereIs("categories", (table) =>
       ask<Name>((asOf) => sql`SELECT id, name FROM ${table} ${asOf} WHERE charity = ${charity} ORDER BY id`),
     ),
   ]);
+  return { payees, categories };
+}
+
+/** A charity may have thousands of payees, so it asks only for those that were named after the `known` ones. */
+export async function presentPayees(ask: AskAsOf, charity: bigint, known: Choices["payees"] = []) {
+  const last = known.at(-1);
+  const isNew = last ? sql`AND _since > ${last.since}` : sql``;
+  const added = await ifThereIs("payees", (table) =>
+    ask<Name & { since: bigint }>(
+      (asOf) =>
+        sql`SELECT id, name, _since AS since FROM ${table} ${asOf} WHERE charity = ${charity} ${isNew} ORDER BY _since`,
+    ),
+  );
   const renamed = new Set(added.map(({ id }) => id));
-  return { payees: [...(known?.payees.filter(({ id }) => !renamed.has(id)) ?? []), ...added], categories };
+  return [...known.filter(({ id }) => !renamed.has(id)), ...added];
 }
 
 async function namings(ask: Ask, name: Table, rows: Written[], idOf: (entry: Entry) => bigint | undefined) {

@@ -2,36 +2,34 @@
 // `reverses`. Without them only its memo does.
 
 import { type Sql, sql } from "troth";
-import { columnsOf, quoted } from "./aliases";
 import type { Ask } from "./checked";
-import { condition, type Filter, isWithinDates, ordering } from "./filter";
+import { type Filter, fromFirstDay, isWithinDates } from "./filter";
 import { countOf, type Entry, entriesNumbered, inBatches, type Total, totals } from "./ledger";
-import { witness } from "./lies";
 import { parseNumber } from "./money";
-import type { Saved } from "./save";
-import { trusted } from "./trust";
 
-const MEMO_PREFIX = "Reversal of entry ";
+export const MEMO_PREFIX = "Reversal of entry ";
 
 export const reversalMemo = (id: bigint) => `${MEMO_PREFIX}${id}`;
 
 export const countReversals = async (ask: Ask, where: Sql) => countOf(await totals(ask, sql`${where} AND amount < 0`));
 
-function namedId({ reverses, memo }: Entry): bigint | undefined {
+export function namedId({ reverses, memo }: Entry): bigint | undefined {
   if (reverses !== undefined) return reverses ?? undefined;
   const id = parseNumber(memo.slice(MEMO_PREFIX.length));
   return id !== undefined && memo === reversalMemo(id) ? id : undefined;
 }
 
-const cancels = (reversal: Entry, entry: Entry) =>
+/** Whether `reversal` names `entry` and undoes it, whatever its date. */
+export const isCounterpart = (reversal: Entry, entry: Entry) =>
   reversal.amount === -entry.amount &&
   reversal.fund === entry.fund &&
   reversal.kind === entry.kind &&
-  reversal.at >= entry.at &&
   namedId(reversal) === entry.id;
 
-/** The reversal of each of these entries that has one, by the entry's id. */
-export async function reversalsOf(ask: Ask, rows: Entry[]): Promise<Map<bigint, Entry>> {
+const cancels = (reversal: Entry, entry: Entry) => isCounterpart(reversal, entry) && reversal.at >= entry.at;
+
+/** The reversals of each of these entries that has any, by the entry's id. Only closed books keep an entry to one. */
+export async function reversalsOf(ask: Ask, rows: Entry[]): Promise<Map<bigint, Entry[]>> {
   const entries = rows.filter(({ amount }) => amount > 0n);
   const candidates = await inBatches(
     entries.map(({ id }) => id),
@@ -48,8 +46,8 @@ export async function reversalsOf(ask: Ask, rows: Entry[]): Promise<Map<bigint, 
   );
   return new Map(
     entries.flatMap((entry) => {
-      const reversal = candidates.find((candidate) => cancels(candidate, entry));
-      return reversal ? [[entry.id, reversal] as const] : [];
+      const own = candidates.filter((candidate) => cancels(candidate, entry));
+      return own.length ? [[entry.id, own] as const] : [];
     }),
   );
 }
@@ -83,17 +81,22 @@ export async function datedReversals(ask: Ask, where: Sql, rowsMax: number): Pro
 }
 
 /** The reversals of a donor's gifts that were recorded under another number, which closed books do not allow. */
-async function strayReversals(ask: Ask, where: Sql, rowsMax: number): Promise<Dated[] | "too many"> {
+export async function strayReversals(ask: Ask, where: Sql, rowsMax: number): Promise<Dated[] | "too many"> {
   const first = (where: Sql) => ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE ${where} LIMIT 1`);
   const [gift] = await first(where);
   if (!gift || gift.reverses !== undefined || !(await first(sql`kind = 'donation' AND amount < 0`)).length) return [];
   if (countOf(await totals(ask, where)) > rowsMax) return "too many";
   const gifts = await ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE ${where}`);
   const reversals = await reversalsOf(ask, gifts);
-  return gifts.flatMap(({ id, party, at }) => {
-    const reversal = reversals.get(id);
-    return reversal && reversal.party !== party ? [{ ...reversal, entryAt: at }] : [];
-  });
+  return gifts.flatMap(({ id, party, at }) =>
+    (reversals.get(id) ?? []).filter((row) => row.party !== party).map((row) => ({ ...row, entryAt: at })),
+  );
+}
+
+/** Widens a donor's statement by those `strays` that its dates cover, so that its rows add up to its total. */
+export function withStrays(where: Sql, strays: Dated[] | "too many", filter: Filter): Sql {
+  const ids = strays === "too many" ? [] : strays.filter(({ at }) => isWithinDates(at, filter)).map(({ id }) => id);
+  return ids.length ? sql`(${where} OR entries.id IN (${sql.list(ids)}))` : where;
 }
 
 /** The reversals that a statement parts from their entries. Each is given as a total of one row. */
@@ -110,13 +113,13 @@ export interface Parted {
 export async function partedBy(
   ask: Ask,
   scope: Sql,
-  of: "fund" | "donor",
+  straying: Promise<Dated[] | "too many">,
   filter: Filter,
   rowsMax: number,
 ): Promise<Parted | "too many"> {
   const [listed, strays] = await Promise.all([
     filter.since || filter.until ? datedReversals(ask, fromFirstDay(scope, filter), rowsMax) : [],
-    of === "donor" ? strayReversals(ask, condition(scope, filter), rowsMax) : [],
+    straying,
   ]);
   if (listed === "too many" || strays === "too many") return "too many";
   const parted: Parted = { later: [], ofEarlier: [], unlisted: [] };
@@ -128,49 +131,3 @@ export async function partedBy(
   for (const reversal of strays) add(isWithinDates(reversal.at, filter) ? parted.unlisted : parted.later, reversal);
   return parted;
 }
-
-/** What a statement saves: every entry that passes the filter, with the id of its reversal in `reversed_by`. */
-export async function everyEntry(scope: Sql, filter: Filter, signal: AbortSignal): Promise<Saved> {
-  const query = (statement: Sql) => witness(trusted.phone.query<Entry>(statement, { signal }));
-  const [where, order] = [condition(scope, filter), sql`ORDER BY ${ordering(filter)}`];
-  const { has, savedName, height } = await columnsOf(sql`entries`, signal);
-  const column = savedName("reversed_by");
-  if (has("reverses")) {
-    const join = sql`LEFT JOIN entries r ON r.reverses = entries.id AND r.charity = entries.charity`;
-    return { statement: sql`SELECT entries.*, r.id AS ${quoted(column)} FROM entries ${join} WHERE ${where} ${order}` };
-  }
-  const entries = sql`entries FOR SYSTEM_TIME AS OF HEIGHT ${height}`;
-  const statement = sql`SELECT * FROM ${entries} WHERE ${where} ${order}`;
-  const funds = (await query(sql`SELECT fund FROM ${entries} WHERE ${scope} GROUP BY fund`)).rows.map(
-    ({ fund }) => fund,
-  );
-  if (!funds.length) return { statement };
-  const isReversal = sql`${fromFirstDay(sql`entries.fund IN (${sql.list(funds)})`, filter)}
-    AND amount < 0 AND memo LIKE ${`${MEMO_PREFIX}%`}`;
-  const reversals = new Map<bigint | undefined, Entry[]>();
-  for (const row of (await query(sql`SELECT * FROM ${entries} WHERE ${isReversal}`)).rows) {
-    reversals.set(namedId(row), [...(reversals.get(namedId(row)) ?? []), row]);
-  }
-  if (!reversals.size) return { statement };
-
-  const reversedBy = (entry: Entry) => reversals.get(entry.id)?.find((row) => cancels(row, entry))?.id ?? null;
-  // The grouping keeps an entry that was reversed twice from being listed twice.
-  const joined = sql`SELECT entries.*, r.id AS ${quoted(column)} FROM entries LEFT JOIN (
-      SELECT memo, fund, kind, amount, max(id) AS id, max(at) AS at FROM entries WHERE ${isReversal}
-      GROUP BY memo, fund, kind, amount
-    ) r ON r.memo = ${MEMO_PREFIX} || entries.id AND r.fund = entries.fund AND r.kind = entries.kind
-      AND r.amount = -entries.amount AND r.at >= entries.at WHERE ${where} ${order}`;
-  const withReversals = sql`SELECT * FROM ${entries} WHERE ${fromFirstDay(scope, filter)} AND (${where} OR ${isReversal}) ${order}`;
-  return {
-    statement,
-    addition: {
-      column,
-      valueIn: (row) => reversedBy(row as unknown as Entry),
-      joined,
-      instead: { statement: withReversals, note: `It has no column ${column}, and lists the reversals themselves.` },
-    },
-  };
-}
-
-/** A reversal is never dated before its entry, and passes every other part of a filter that its entry passes. */
-const fromFirstDay = (scope: Sql, filter: Filter) => condition(scope, { ...filter, until: undefined });

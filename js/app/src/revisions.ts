@@ -46,11 +46,28 @@ type Versioned = Entry & { version: bigint };
 
 /** `rowsMax` limits the search for entries that were moved here. */
 export async function revisions(ask: Ask, scope: Sql, limit: number, rowsMax: number): Promise<Revisions> {
-  const [ended, arrived, { cutoffs, late }] = await Promise.all([
-    rewritten(ask, scope, limit + 1),
-    arrivals(ask, scope, rowsMax),
+  const [{ found, hasAllArrivals }, { cutoffs, late }] = await Promise.all([
+    rewrites(ask, scope, limit + 1, rowsMax),
     backDated(ask, scope, limit + 1),
   ]);
+  // A change to an old entry is also a late write. Late writes are shown only once every change is known.
+  const changes = new Set(found.map(({ version, entry }) => `${version} ${entry.id}`));
+  const all = [...found, ...late.filter(({ version, entry }) => !changes.has(`${version} ${entry.id}`))];
+  const shown = all.slice(0, limit);
+  const writerOf = await writers(ask, shown);
+  const newest = shown.map((revision) => ({ ...revision, writer: writerOf(revision.version) }));
+  return {
+    newest,
+    hasMore: all.length > limit,
+    hasRewrites: found.length > 0,
+    hasAllArrivals,
+    cutoffs,
+  };
+}
+
+/** The newest `limit` changes and deletions in `scope`, and those that moved an entry into it. They are newest first. */
+export async function rewrites(ask: Ask, scope: Sql, limit: number, rowsMax: number) {
+  const [ended, arrived] = await Promise.all([rewritten(ask, scope, limit), arrivals(ask, scope, rowsMax)]);
   const moves = arrived.found.map(
     ({ version, before, after }): Revision => ({
       mark: before.id === after.id ? "Changed" : "Deleted",
@@ -60,20 +77,8 @@ export async function revisions(ask: Ask, scope: Sql, limit: number, rowsMax: nu
       isArrival: true,
     }),
   );
-  const rewrites = [...ended, ...moves].sort((a, b) => Number(b.version - a.version));
-  // A change to an old entry is also a late write. Late writes are shown only once every change is known.
-  const changes = new Set(rewrites.map(({ version, entry }) => `${version} ${entry.id}`));
-  const all = [...rewrites, ...late.filter(({ version, entry }) => !changes.has(`${version} ${entry.id}`))];
-  const shown = all.slice(0, limit);
-  const writerOf = await writers(ask, shown);
-  const newest = shown.map((revision) => ({ ...revision, writer: writerOf(revision.version) }));
-  return {
-    newest,
-    hasMore: all.length > limit,
-    hasRewrites: rewrites.length > 0,
-    hasAllArrivals: arrived.isComplete,
-    cutoffs,
-  };
+  const found = [...ended, ...moves].sort((a, b) => Number(b.version - a.version));
+  return { found, hasAllArrivals: arrived.isComplete };
 }
 
 /** The marks of a statement's rows, by id. They do not depend on how many revisions are listed. */

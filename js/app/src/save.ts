@@ -5,6 +5,8 @@ import { csvCell, csvLine } from "./csv";
 import { note, witness } from "./lies";
 import { trusted } from "./trust";
 
+const PAST_REMARK = "Entries were changed or deleted, and the file ends with their earlier versions.";
+
 export interface Saved {
   statement: Sql;
   /** A further column, which only a join in the phone's memory could give. */
@@ -16,6 +18,18 @@ export interface Saved {
     /** What is proven if there are too many rows for that, and how it differs. */
     instead: { statement: Sql; note: string };
   };
+  past?: Past;
+}
+
+type Row = Record<string, Value>;
+
+/** The versions that were changed or deleted. They follow the present rows. */
+export interface Past {
+  statement: Sql;
+  /** The columns that a CSV file gains, and what they and the others then hold. */
+  columns: string[];
+  ofPresent(row: Row): Row;
+  ofEnded(row: Row): Row;
 }
 
 interface Done {
@@ -25,48 +39,65 @@ interface Done {
 
 export async function saveCsv(
   name: string,
-  { statement, addition }: Saved,
+  { statement, addition, past }: Saved,
   signal: AbortSignal,
   progress: (rows: number) => void,
 ): Promise<Done> {
   // The byte order mark tells spreadsheets that this is UTF-8.
   const parts: BlobPart[] = ["\ufeff"];
-  let [rows, block] = [0, 0n];
-  try {
-    for await (const page of trusted.phone.pages<Record<string, Value>>(statement, { signal })) {
-      const columns = page.columns.map(({ name }) => name);
-      if (addition) {
-        columns.push(addition.column);
-        for (const row of page.rows) row[addition.column] = addition.valueIn(row);
+  let columns: string[] = [];
+  let rows = 0;
+  /** Returns the block that the rows are of. */
+  async function write(statement: Sql, complete: (row: Row) => Row) {
+    let block = 0n;
+    for await (const page of trusted.phone.pages<Row>(statement, { signal })) {
+      if (!columns.length) {
+        columns = [
+          ...page.columns.map(({ name }) => name),
+          ...(addition ? [addition.column] : []),
+          ...(past?.columns ?? []),
+        ];
+        parts.push(csvLine(columns));
       }
-      if (parts.length === 1) parts.push(csvLine(columns));
+      for (const row of page.rows) Object.assign(row, complete(row));
       parts.push(new Blob(page.rows.map((row) => csvLine(columns.map((column) => csvCell(column, row[column]))))));
       rows += page.rows.length;
       progress(rows);
       note(page.warrant ?? page);
       block = page.warrant?.asOf ?? block;
     }
+    return block;
+  }
+  try {
+    const block = await write(statement, (row) => ({
+      ...(addition && { [addition.column]: addition.valueIn(row) }),
+      ...past?.ofPresent(row),
+    }));
+    if (past) await write(past.statement, past.ofEnded);
+    download(`${name}-block-${block}.csv`, new Blob(parts, { type: "text/csv" }));
   } catch (error) {
     note(error);
     throw error;
   }
-  download(`${name}-block-${block}.csv`, new Blob(parts, { type: "text/csv" }));
-  return { rows };
+  return { rows, remark: past && PAST_REMARK };
 }
 
-export async function saveProof(name: string, { statement, addition }: Saved, signal: AbortSignal): Promise<Done> {
-  try {
-    return { rows: await prove(name, addition?.joined ?? statement, signal) };
-  } catch (error) {
+export async function saveProof(
+  name: string,
+  { statement, addition, past }: Saved,
+  signal: AbortSignal,
+): Promise<Done> {
+  const prove = (statement: Sql) => witness(trusted.phone.query(statement, { signal, keepProof: true }));
+  const remarks = past ? [PAST_REMARK] : [];
+  const present = await prove(addition?.joined ?? statement).catch((error) => {
     if (!addition || !(error instanceof TrothError && error.message.includes("bytes of memory"))) throw error;
-    return { rows: await prove(name, addition.instead.statement, signal), remark: addition.instead.note };
-  }
-}
-
-async function prove(name: string, statement: Sql, signal: AbortSignal) {
-  const { rows, warrant, proof = "" } = await witness(trusted.phone.query(statement, { signal, keepProof: true }));
-  download(`${name}-block-${warrant.asOf}.proof`, new Blob([proof], { type: "application/octet-stream" }));
-  return rows.length;
+    remarks.push(addition.instead.note);
+    return prove(addition.instead.statement);
+  });
+  const answers = past ? [present, await prove(past.statement)] : [present];
+  const proofs = answers.map(({ proof = "" }) => proof);
+  download(`${name}-block-${present.warrant.asOf}.proof`, new Blob(proofs, { type: "application/octet-stream" }));
+  return { rows: answers.reduce((all, { rows }) => all + rows.length, 0), remark: remarks.join(" ") };
 }
 
 export function download(name: string, contents: Blob) {

@@ -47,7 +47,7 @@ export const fillStorage = (page: Page) =>
   });
 
 export async function saved(page: Page, button: string): Promise<string> {
-  const [download] = await Promise.all([page.waitForEvent("download"), press(page, button)]);
+  const [download] = await Promise.all([page.waitForEvent("download"), enter(page, button)]);
   return download.path();
 }
 

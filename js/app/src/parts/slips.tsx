@@ -32,7 +32,7 @@ interface Props {
   staff: Staff;
   present?: Present;
   /** By the id of the saved entry that each cancels. */
-  reversals?: Map<bigint, Entry>;
+  reversals?: Map<bigint, Entry[]>;
   /** Of each fund that could not afford one of the slips. */
   balances?: Map<bigint, bigint>;
 }

@@ -7,9 +7,18 @@ import { condition, FIELDS, type Filter, inName, inWords, isCheapToTotal, orderi
 import * as ledger from "../ledger";
 import { type EntryNames, type Naming, withCharityNames, withNames } from "../names";
 import { useLimit } from "../place";
-import { countReversals, type Dated, datedReversals, everyEntry, partedBy, reversalsOf } from "../reversals";
+import {
+  countReversals,
+  type Dated,
+  datedReversals,
+  partedBy,
+  reversalsOf,
+  strayReversals,
+  withStrays,
+} from "../reversals";
 import { type Mark, marks, type Revisions, revisions } from "../revisions";
 import { href, route } from "../route";
+import { statementFile } from "../statement-file";
 import { day } from "../words";
 import { Choice, Field, Form } from "./form";
 import { FundLabel } from "./fund-label";
@@ -24,11 +33,13 @@ const FIRST_REVISIONS = 3;
 /** A search that no summary shortens reads more rows than this only if the reader asks for it. */
 const UNASKED_ROWS_MAX = 512;
 
+type Strays = Promise<Dated[] | "too many">;
+
 interface List {
   rows: (ledger.Entry & { version: bigint; names?: EntryNames })[];
   hasMore: boolean;
   /** By the id of the entry that each cancels. */
-  reversals: Map<bigint, ledger.Entry>;
+  reversals: Map<bigint, ledger.Entry[]>;
   /** Those of a donor's gifts. */
   funds: ledger.Fund[];
 }
@@ -59,8 +70,12 @@ export function useStatement<Above>(
   const [rowsMax, searchAll] = [searched === name ? Infinity : UNASKED_ROWS_MAX, () => setSearched(name)];
   const wantsTotals = isRead && (of === "donor" || isCheapToTotal(filter) || totalled === subject);
 
-  async function askList(ask: Ask, where: Sql, order: Sql): Promise<List> {
-    const all = await ledger.entries(ask, where, order, limit + 1);
+  async function askList(ask: Ask, filter: Filter, strays: Strays): Promise<List> {
+    const own = condition(scope, filter);
+    let all = await ledger.entries(ask, own, ordering(filter), limit + 1);
+    // Closed books have no strays, so their lists do not wait for that search.
+    const widened = all[0]?.reverses === undefined ? withStrays(own, await strays, filter) : own;
+    if (widened !== own) all = await ledger.entries(ask, widened, ordering(filter), limit + 1);
     const [rows, hasMore] = [all.slice(0, limit), all.length > limit];
     const fundIds = of === "donor" ? rows.map(({ fund }) => fund) : [];
     const [named, reversals, funds] = await Promise.all([
@@ -70,11 +85,11 @@ export function useStatement<Above>(
     ]);
     return { rows: named, hasMore, reversals, funds };
   }
-  async function askSums(ask: Ask, where: Sql, filter: Filter): Promise<Sums> {
+  async function askSums(ask: Ask, where: Sql, filter: Filter, strays: Strays): Promise<Sums> {
     const [totals, reversals, parted] = await Promise.all([
       ledger.totals(ask, where),
       of === "donor" ? countReversals(ask, where) : 0n,
-      partedBy(ask, scope, of, filter, rowsMax),
+      partedBy(ask, scope, strays, filter, rowsMax),
     ]);
     return { totals, reversals, parted };
   }
@@ -98,8 +113,9 @@ export function useStatement<Above>(
       };
       if (askAbove) add({ above: await askAbove(ask) });
       if (!askAbove && !where) return value;
-      const list = where && order && askList(ask, where, order);
-      const sums = where && wantsTotals ? askSums(ask, where, filter) : undefined;
+      const strays: Strays = where && of === "donor" ? strayReversals(ask, where, rowsMax) : Promise.resolve([]);
+      const list = isRead ? askList(ask, filter, strays) : undefined;
+      const sums = where && wantsTotals ? askSums(ask, where, filter, strays) : undefined;
       const past = revisions(ask, scope, revisionLimit, rowsMax);
       const parts = [
         value.above && completeAbove?.(ask, value.above).then((above) => add({ above })),
@@ -143,7 +159,7 @@ export function useStatement<Above>(
           <SaveButton
             name={`openhand-${name}${inName(filter)}`}
             what={what}
-            saved={(signal) => everyEntry(scope, filter, signal)}
+            saved={(signal) => statementFile(scope, of, filter, signal)}
           />
         )}
       </div>

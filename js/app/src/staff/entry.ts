@@ -8,7 +8,7 @@ import { parseMoney, parseNumber } from "../money";
 import { reversalMemo } from "../reversals";
 import { count, DAY_MS, day } from "../words";
 import { type Payee, parseParty } from "./party";
-import { payeeId } from "./payee-names";
+import { newPayeeId } from "./payee-names";
 import type { Recording, Staff } from "./store";
 
 const MEMO_CHARACTERS_MAX = 200;
@@ -51,7 +51,7 @@ export function parseEntry(kind: Kind, fields: Fields, staff: Staff): Recording 
   if (typeof party === "bigint") return { entry: { ...entry, party } };
   if (typeof party !== "string") return paidTo(entry, party);
   return paidTo(entry, {
-    id: payeeId(charity, party),
+    id: newPayeeId(charity),
     name: limited("payee's name", party, NAME_CHARACTERS_MAX),
     isNew: true,
   });

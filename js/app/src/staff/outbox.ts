@@ -1,20 +1,20 @@
 // Takes each slip from draft to a proven ending.
 //
 //     draft ──sign──▶ signed ──receipt──▶ saved or refused
-//       ▲───proven expired──┘
+//       ▲─expired, overtaken┘
 //
 // Only bytes that were read back from the store are sent, and a slip holds one signature at a time. So however many
 // tabs, reloads and lost replies there are, at most one of its transactions can ever be included.
 
-import { type Sql, sql, TrothError } from "troth";
+import { type Signed, type Sql, sql, TrothError } from "troth";
 import { Cell } from "../cell";
-import type { AskAsOf } from "../checked";
 import { type Entry, grantOf, insertion, payeeInsertion } from "../ledger";
 import { witness } from "../lies";
+import { presentPayees } from "../names";
 import { soleReversal } from "../reversals";
 import { trusted } from "../trust";
-import { spelling } from "./payee-names";
-import { kept, moveSlip, type Progress, read, type Slip } from "./store";
+import { called, newPayeeId } from "./payee-names";
+import { kept, type Move, moveSlip, type Progress, read, type Slip, type Staff } from "./store";
 
 const RETRY_MS = 5_000;
 
@@ -39,9 +39,14 @@ export async function send() {
   let slip = kept.value?.slips.find(isPending);
   try {
     for (;;) {
-      slip = (await read()).slips.find(isPending);
+      const { staff, slips } = await read();
+      slip = slips.find(isPending);
       if (!slip) break;
-      await moveSlip(slip, await advance(slip));
+      const { progress } = slip;
+      await moveSlip(
+        slip,
+        progress.status === "signed" ? { progress: await submit(slip, progress.signed) } : await sign(slip, staff),
+      );
       hindrance.set(undefined);
     }
   } catch (error) {
@@ -51,46 +56,55 @@ export async function send() {
   }
 }
 
-async function advance({ key, entry, newPayee, progress }: Slip): Promise<Progress> {
-  const { phone } = trusted;
-  if (progress.status !== "signed") {
-    // Servers give a revoked key no receipt, so its slips would expire and be signed again for ever.
-    const ask = async <Row>(statement: (asOf: Sql) => Sql) => (await witness(phone.query<Row>(statement(sql``)))).rows;
-    const grant = await grantOf(ask, key.publicKey);
-    if (grant?.revoked)
-      return {
-        status: "refused",
-        reason: `charity ${grant.charity} has revoked this phone's key`,
-        code: "key_revoked",
-      };
-    const payee = newPayee ? payeeInsertion(entry, await nameInLedger(ask, entry, newPayee)) : [];
-    const statements = [insertion(entry), ...soleReversal(entry), ...payee];
-    try {
-      return { status: "signed", signed: await witness(phone.sign(key, statements)) };
-    } catch (error) {
-      // Trying again cannot help, and would hold up every later slip.
-      if (!(error instanceof TrothError && error.kind === "invalid")) throw error;
-      return { status: "refused", reason: error.message, byPhone: true };
-    }
+const ask = async <Row>(statement: (asOf: Sql) => Sql) =>
+  (await witness(trusted.phone.query<Row>(statement(sql``)))).rows;
+
+async function sign(slip: Slip, staff?: Staff): Promise<Move> {
+  // Servers give a revoked key no receipt, so its slips would expire and be signed again for ever.
+  const grant = await grantOf(ask, slip.key.publicKey);
+  if (grant?.revoked) {
+    const reason = `charity ${grant.charity} has revoked this phone's key`;
+    return { progress: { status: "refused", reason, code: "key_revoked" } };
   }
-  const outcome = await witness(phone.submit(progress.signed));
+  try {
+    const { entry, naming } = await withPayee(slip, staff);
+    const statements = [insertion(entry), ...soleReversal(entry), ...naming];
+    return { entry, progress: { status: "signed", signed: await witness(trusted.phone.sign(slip.key, statements)) } };
+  } catch (error) {
+    // Trying again cannot help, and would hold up every later slip.
+    if (!(error instanceof TrothError && error.kind === "invalid")) throw error;
+    return { progress: { status: "refused", reason: error.message, byPhone: true } };
+  }
+}
+
+/** A payee that was new when it was typed may since have been named by another phone, or by the charity's manager. */
+async function withPayee({ entry, newPayee }: Slip, staff?: Staff): Promise<{ entry: Entry; naming: Sql[] }> {
+  if (!newPayee) return { entry, naming: [] };
+  const { charity } = entry;
+  // The count comes first, so that a payee who is missing from the list is also missing from it.
+  const [all] = await ask<{ count: bigint }>(
+    () => sql`SELECT count(*) AS count FROM payees WHERE charity = ${charity}`,
+  );
+  const payees = await presentPayees(ask, charity, staff?.charity === charity ? staff.choices?.payees : []);
+  const [known] = called(newPayee, payees);
+  const paid = { ...entry, party: known?.id ?? newPayeeId(charity) };
+  return { entry: paid, naming: known ? [] : payeeInsertion(paid, newPayee, all?.count ?? 0n) };
+}
+
+async function submit({ entry }: Slip, signed: Signed): Promise<Progress> {
+  const outcome = await witness(trusted.phone.submit(signed));
   switch (outcome.status) {
     case "committed":
       return { status: "saved", height: outcome.height };
     case "aborted":
     case "rejected":
+      // After a lost race the next signature goes by what has won. A reversal's guard fails for good, unlike a payee's.
+      if (outcome.code === "guard_failed" ? entry.amount > 0n : outcome.status === "aborted")
+        return { status: "draft" };
       return { status: "refused", reason: outcome.reason, code: outcome.code, constraint: outcome.constraint };
     case "expired":
       return { status: "draft" };
     case "unknown":
       throw outcome.error;
   }
-}
-
-/** Another phone may have recorded the same new payee meanwhile, with other capitals or spaces. */
-async function nameInLedger(ask: AskAsOf, { charity, party }: Entry, typed: string) {
-  const [known] = await ask<{ name: string }>(
-    () => sql`SELECT name FROM payees WHERE charity = ${charity} AND id = ${party}`,
-  );
-  return known && spelling(known.name) === spelling(typed) ? known.name : typed;
 }

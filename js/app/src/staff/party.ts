@@ -5,7 +5,7 @@ import { parseNumber } from "../money";
 import type { Name } from "../names";
 import { fold } from "../search";
 import { isRefused } from "./outbox";
-import { spelling } from "./payee-names";
+import { called, spelling } from "./payee-names";
 import { kept, type Staff } from "./store";
 
 export const PARTY = { donation: "Donor", payment: "Payee" };
@@ -34,9 +34,7 @@ export function parseParty(kind: Kind, text: string, staff: Staff): bigint | Pay
 }
 
 function payeeCalled(text: string, staff: Staff): Payee | undefined {
-  const same = payeesOf(staff, text).filter(({ name }) => spelling(name) === spelling(text));
-  const exact = same.filter(({ name }) => name === text);
-  const [known, another] = exact.length ? exact : same;
+  const [known, another] = called(text, payeesOf(staff));
   if (known && another) {
     throw new Error(
       `payees ${known.id} and ${another.id} both have this name. Choose one from the list, or write its number`,
@@ -52,17 +50,16 @@ export function payeesLike(text: string, staff: Staff): Payee[] {
   return sought ? payeesOf(staff).filter(({ id, name }) => letters(name) === sought || `${id}` === text) : [];
 }
 
-/**
- * The charity's payees, oldest first. A refused slip has named nobody. It counts only if its payee is spelled exactly
- * as `typed`, so that sending it again cannot give that name a second number.
- */
-export function payeesOf({ charity, choices }: Staff, typed?: string): Payee[] {
-  const payees = new Map<bigint, Payee>(choices?.payees.map((payee) => [payee.id, payee]));
+/** The charity's payees, oldest first. A refused slip has named nobody. */
+export function payeesOf({ charity, choices }: Staff): Payee[] {
+  const payees: Payee[] = [...(choices?.payees ?? [])];
+  const known = new Set(payees.flatMap(({ id, name }) => [id, spelling(name)]));
   for (const slip of kept.value?.slips ?? []) {
     const { entry, newPayee } = slip;
-    if (!newPayee || entry.charity !== charity || payees.has(entry.party)) continue;
-    if (!isRefused(slip) || newPayee === typed)
-      payees.set(entry.party, { id: entry.party, name: newPayee, isNew: true });
+    if (!newPayee || entry.charity !== charity || isRefused(slip)) continue;
+    if (known.has(entry.party) || known.has(spelling(newPayee))) continue;
+    payees.push({ id: entry.party, name: newPayee, isNew: true });
+    known.add(entry.party).add(spelling(newPayee));
   }
-  return [...payees.values()];
+  return payees;
 }

@@ -3,12 +3,15 @@
 /** Leaves out case, spacing and Unicode form. Accents and vowel signs stay, since they tell people apart. */
 export const spelling = (name: string) => name.toLowerCase().normalize("NFC").trim().replace(/\s+/g, " ");
 
-/** A hash (FNV-1a) of the name, so that phones that are offline agree on it. Like an entry's id it has 15 digits. */
-export function payeeId(charity: bigint, name: string): bigint {
-  const bytes = [...new TextEncoder().encode(spelling(name))];
-  const hash = bytes.reduce(
-    (hash, byte) => BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n),
-    0xcbf29ce484222325n,
-  );
-  return (10n ** 12n + (hash % (9n * 10n ** 12n - 1n))) * 100n + charity;
+/** It is random, since a number that followed from the name would confirm a guess at it. Like an entry's id it has 15 digits. */
+export function newPayeeId(charity: bigint): bigint {
+  const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
+  return (10n ** 12n + (random % (9n * 10n ** 12n - 1n))) * 100n + charity;
+}
+
+/** The `payees` that have this name. One that is spelled exactly so is preferred to those that differ in case or spacing. */
+export function called<Payee extends { name: string }>(text: string, payees: Payee[]): Payee[] {
+  const same = payees.filter(({ name }) => spelling(name) === spelling(text));
+  const exact = same.filter(({ name }) => name === text);
+  return exact.length ? exact : same;
 }

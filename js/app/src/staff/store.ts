@@ -32,7 +32,7 @@ export type Progress =
 /** What staff have asked to record. */
 export interface Recording {
   entry: Entry;
-  /** The name of the entry's payee, if the ledger does not have that payee yet. */
+  /** The name of the entry's payee, if the ledger does not have that payee yet. The entry's `party` is then provisional. */
   newPayee?: string;
 }
 
@@ -50,6 +50,9 @@ export interface Slip extends Recording {
   /** It was discarded when it had just been signed. That signature may be paid, but it gets no other. */
   isUnwanted?: boolean;
 }
+
+/** A slip's next step. The entry is given if its payee has got another number. */
+export type Move = Pick<Slip, "progress"> & Partial<Pick<Slip, "entry">>;
 
 interface Schema extends DBSchema {
   staff: { key: string; value: Staff };
@@ -124,10 +127,10 @@ export function addSlip(key: Key, { entry, newPayee }: Recording) {
 }
 
 /** Moves a slip on, unless it has been changed or discarded since it was read. It is on disk when this returns. */
-export function moveSlip({ number, step }: Slip, progress: Progress) {
+export function moveSlip({ number, step }: Slip, move: Move) {
   return write("slips", async (store) => {
     const stored = await store.get(number);
-    if (stored?.step === step && !isDiscarded(stored)) await store.put({ ...stored, progress, step: step + 1 });
+    if (stored?.step === step && !isDiscarded(stored)) await store.put({ ...stored, ...move, step: step + 1 });
   });
 }
 

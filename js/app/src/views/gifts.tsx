@@ -21,9 +21,14 @@ export function Gifts() {
   function find({ donor = "" }: Fields) {
     // Party 0 is everyone who is unknown.
     if (donor && !parseNumber(donor)) throw new Error("a donor number is a whole number, and not 0");
-    remember(stored, donor);
+    // Looking at another number never replaces this phone's. Only clearing it on its own page does, or the button below.
+    if (own ? !donor && given === own : donor !== given) remember(stored, donor);
     location.hash = href(here, { donor });
     route.set(here);
+  }
+  function adopt() {
+    remember(stored, given);
+    route.set({ ...here });
   }
   const share = { path: here.path, query: new URLSearchParams({ ...Object.fromEntries(here.query), donor: given }) };
   return (
@@ -34,6 +39,11 @@ export function Gifts() {
           Find
         </button>
       </Form>
+      {!!donor && given !== own && (
+        <button type="button" class="link" onClick={adopt}>
+          {own ? `Make this my number, in place of ${own}` : "Make this my number"}
+        </button>
+      )}
       {donor ? (
         <Given donor={donor} />
       ) : (

@@ -57,9 +57,9 @@ export function EntryHistory({ id }: { id: bigint }) {
       hasNames(),
       replacements(ask, sql`id = ${id}`, versions),
     ]);
-    return { rows, reversible, reversal: reversals.get(id), funds, charities, hasCountryCodes, replaced };
+    return { rows, reversible, reversals: reversals.get(id), funds, charities, hasCountryCodes, replaced };
   }, "");
-  const { rows, reversible, reversal, funds, charities, hasCountryCodes, replaced } = history.answer?.value ?? {};
+  const { rows, reversible, reversals, funds, charities, hasCountryCodes, replaced } = history.answer?.value ?? {};
   const facts = (row: Row): Facts => ({
     Kind: ledger.kindName(row.kind),
     Amount: money(row.amount),
@@ -96,10 +96,13 @@ export function EntryHistory({ id }: { id: bigint }) {
             <FactList facts={{ ...facts(last), Amount: "" }} />
           </div>
         )}
-        {reversal && (
-          <p class="notice">
+        {reversals?.map((reversal) => (
+          <p class="notice" key={`${reversal.id}`}>
             <a href={`#/entry/${reversal.id}`}>Reversed by an entry dated {day(reversal.at)}</a>
           </p>
+        ))}
+        {reversals && reversals.length > 1 && (
+          <p class="problem">It was reversed {reversals.length} times, and the totals count every reversal.</p>
         )}
         {typeof last?.reverses === "bigint" && (
           <p class="notice">
@@ -111,7 +114,7 @@ export function EntryHistory({ id }: { id: bigint }) {
             <a href={`#/entry/${before.id}`}>The transaction that recorded this deleted entry {`${before.id}`}</a>
           </p>
         ))}
-        {reversible && !reversal && <Reverser entry={reversible} />}
+        {reversible && !reversals && <Reverser entry={reversible} />}
         {rows && <Versions rows={rows} facts={facts} name={`entry-${id}`} table={sql`entries`} id={id} />}
       </Stamp>
     </Page>
