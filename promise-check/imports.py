@@ -125,6 +125,51 @@ def interrupted_imports(run):
         judge(run, name, *file)
 
 
+def statement(run, name, account, lines):
+    """Writes a statement with running balances, and returns the options that read it. A line is a day, a text and an amount."""
+    balances = itertools.accumulate(amount for _, _, amount in lines)
+    text = "".join(f"2026-03-{day:02},{memo},{amount},{balance}\n" for (day, memo, amount), balance in zip(lines, balances))
+    (run.root / name).write_text("Date,Details,Value,Balance\n" + text)
+    rules = f"id.make-id = 'bank {account}'\nparty.value = {account}\nat = 'Date'\nmemo = 'Details'\namount = {{ from = 'Value', multiply = 1 }}"
+    (run.root / f"{name}.toml").write_text(f"[columns]\n{rules}\n")
+    return ["--mapping", run.root / f"{name}.toml"]
+
+
+@scenario("further", **LIGHT, notes=True)
+def corrected_statements(run):
+    """A statement is imported, and then two homes replace it at once by a corrected one. Each is killed and run again, while servers fail."""
+    run.start()
+    taps, healed, accounts = run.taps(), threading.Event(), {}
+
+    def finish(name, options):
+        """Runs the import until it succeeds, and answers any question with --replace."""
+        answer, deadline = [], now() + 600
+        while now() < deadline and end(begin(run, [*taps, *options, *answer], name, skips=False), 120 if healed.is_set() else run.rng.expovariate(1 / 3)):
+            if asked := re.search(r"(?m)^  --replace (\S+)", said(run, name)[1]):
+                answer = ["--replace", asked[1]]
+
+    def keep_importing():
+        while not healed.is_set():
+            account = len(accounts) + 1
+            old = [(n // 100 + 1, f"Gift {n % 7}", run.rng.choice([10, 25])) for n in range(2000)]
+            new = [(day, run.rng.choice([memo] * 9 + ["Reworded"]), amount) for day, memo, amount in old if run.rng.random() > 0.02] + [(21, "Later", 5)]
+            accounts[account] = new
+            finish(f"old-{account}.csv", statement(run, f"old-{account}.csv", account, old))
+            homes = [threading.Thread(target=finish, args=(name, statement(run, name, account, new))) for name in (f"a-{account}.csv", f"b-{account}.csv")]
+            for step in (threading.Thread.start, threading.Thread.join):
+                list(map(step, homes))
+
+    (importer := threading.Thread(target=keep_importing, daemon=True)).start()
+    try:
+        shuffled(run, (kill, 3), (pause, 3), (part, 6), (cut_power, 12))
+    finally:
+        healed.set()
+        importer.join()
+    for account, lines in accounts.items():
+        found = sorted((time.gmtime(at).tm_mday, memo, amount) for at, memo, amount in run.rows(f"SELECT at, memo, amount FROM notes WHERE party = {account}"))
+        run.record.probe(34, "a corrected statement ends as exactly its own lines", found == sorted(lines), [account, f"{len(found)} of {len(lines)} rows", said(run, f"a-{account}.csv")[1][-400:]])
+
+
 @scenario("further", **LIGHT, liars=0, notes=True)
 def slow_import(run):
     """An import of 30,000 rows over a link of 256 kbit/s, with no faulty server."""

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # G13: Two equal gifts in exports that split a day were taken for one
@@ -21,3 +21,5 @@ state: partly fixed
 **A further fix.** A changed label cannot be told from another account with equal gifts. A note, also in a dry run, now counts the new lines that equal rows under other labels.
 
 **A third fix.** Two accounts do not share a run of five different lines over three days, so such a file now needs `--lookalikes`. The test is `a_statement_under_another_label_or_reference_needs_an_answer`. Shorter runs still get only the note.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). An overlap of one day with no balances is asked about, and so is another label or other constants. `an_equal_gift_is_stored_even_if_nothing_shows_that_its_day_was_split` passes.

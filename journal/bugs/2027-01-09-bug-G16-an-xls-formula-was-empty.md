@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # G16: An xls formula that was never computed was stored as NULL
@@ -17,3 +17,5 @@ state: partly fixed
 **Cost, and what is left.** A sheet whose formulas all truly yield empty text must be saved as xlsx. One that mixes computed and uncomputed formulas, or has 0 for them, gives no sign. No xlsb file was tried.
 
 **A further fix.** Arithmetic cannot yield empty text, so such a formula with an empty result is refused beside computed ones too. The test is `an_xls_formula_that_was_never_computed_is_noticed_among_computed_ones`.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). A lost amount breaks the balance or the total. A lost text cannot be told from an empty one, which is a limit.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # G52: An import guessed in documented cases
@@ -17,3 +17,5 @@ state: partly fixed
 **Cost, and what is left.** Two defaults stay. A time with no offset is UTC without `--time-zone`, and a whole number is in the unit of its column without `multiply`. Nothing in a file contradicts either, so to refuse them would refuse nearly every plain file. `whole_pounds_are_not_stored_as_pence` is expected to fail.
 
 **A further fix.** Where a file does contradict a default, it is now refused. That is a whole number under a header or a format that names a currency, and a time with no offset beside ones with an offset or a column of time zones. The tests are `whole_amounts_under_the_name_of_a_currency_need_their_unit` and `a_time_is_not_taken_for_utc_if_its_file_names_another_zone`.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). A mapping must state its unit and its zone. The tests are `whole_pounds_are_not_stored_as_pence` and `a_mapping_must_state_the_zone_of_its_times`.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # M1: An xlsx formula that was never computed was stored as 0
@@ -16,3 +16,5 @@ state: partly fixed
 
 **Cost, and what is left.** A true 0 that such a program supplied is refused too. A spreadsheet that saves the zeros without recalculating removes the only sign.
 To tell that 0 from a result, the reader would have to compute formulas. `an_uncomputed_formula_is_noticed_without_a_mark` is expected to fail.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). The 0 breaks the balance or the total. The test is `an_uncomputed_formula_with_no_mark_is_noticed_by_the_balance`.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # TD11b: A corrected line with an empty reference was doubled
@@ -15,3 +15,5 @@ state: partly fixed
 **Test.** `import_corrections::a_corrected_line_with_an_empty_key_is_noticed`.
 
 **Cost, and what is left.** One more scan of the period. Such a line is still stored again if its date was corrected, which is in the known issue TD4.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). Lines with no key are reconciled with the rows that have none. The test is `a_line_with_an_empty_key_is_noticed_on_another_day`.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # TD4: An export with reworded descriptions was doubled
@@ -15,3 +15,5 @@ state: partly fixed
 **Test.** `import_corrections::reworded_lines_are_noticed_on_the_first_and_last_days_and_beside_a_missing_one`.
 
 **Cost, and what is left.** More files need `--lookalikes`. A wholly reworded overlap of one or two days, or with few different amounts, still gives too little to go by.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). The old row of a reworded line is missing from the file, however short the overlap is. `a_short_overlap_is_noticed_although_it_is_reworded` passes.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # TD5: Interleaved card statements lost an equal line
@@ -15,3 +15,5 @@ state: partly fixed
 **Test.** `import_corrections::an_equal_line_of_an_interleaved_statement_is_not_passed_over`.
 
 **Cost, and what is left.** The lines are paired once more, with no further query. With no sign on its own day, a line is still taken for the stored row, with a note. That is the known issue G13.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). An interleaved statement lacks rows of its days, so it is asked about, and `--add-all` stores every line.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # TD9: A resumed import doubled lines with empty references
@@ -15,3 +15,5 @@ state: partly fixed
 **Test.** `import_spellings::an_import_that_goes_on_finds_the_lines_with_empty_keys_that_another_has_stored_meanwhile`.
 
 **Cost, and what is left.** One more scan of the period. An import without a mapping does not look, and a signed transaction that has not expired is sent again before the count. Both are in the known issue U3.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). An import that resumes compares its lines with the table again, with or without a mapping.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # U3: An overlapping export was stored twice once a spreadsheet had saved it
@@ -23,3 +23,5 @@ state: partly fixed
 **A third fix.** A run of lines whose references have an unknown spelling needs `--lookalikes`, as in G13. Texts that differ in their zeros need `--leading-zeros` where the files seem unrelated, and get a note elsewhere. The test is `texts_that_differ_in_their_zeros_are_not_taken_for_one_in_unrelated_files`.
 
 **The seeded test on 0bbf725c.** With that release's program, `import_ledgers::the_table_equals_the_ledger_however_it_was_exported` fails at seed 0 on U1: a workbook's second sheet is taken for its first. With the home's records deleted before each import, which sets U1 aside, the same seed shows this bug. The table then has 84 rows beyond the ledger's 150, and lacks none.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). Each transaction is aborted if another home has written among the rows that were compared. An unusual spelling is asked about. `imports_that_run_at_once_from_two_homes_store_each_line_once` passes.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # U9: Rows of totals were stored as gifts
@@ -19,3 +19,5 @@ state: partly fixed
 The test of random ledgers showed that the first rule was too eager. It refused a gift of `Total Fitness Ltd` where refunds had brought the sum back to the usual amount. In the middle of a file, a sum now counts only if no earlier line has that amount.
 
 **A further fix.** A last line that holds the sum of three or more different amounts is refused in any language, if that sum has four significant digits, or three after five lines. More languages' words count beside any sum. A round total under an unknown label has the same bytes as a gift, so `a_dated_total_is_noticed_in_any_language` is expected to fail.
+
+**The rest.** [The import now reconciles](../2027-01-10-imports-reconcile.md). A total that is taken for a gift breaks the balance or `--total`, in any language. The test is `a_line_that_is_lost_doubled_or_misread_breaks_the_balance`.

@@ -2,162 +2,201 @@
 
 use super::{
     Import,
-    adoption::adopt,
-    keyless,
-    lookalikes::Matches,
-    misread,
-    overlap::{Overlap, Search},
-    pairing::{Answer, Matcher},
-    plan::Plan,
+    closings::{Closings, Opening},
+    overlap::{self, State},
+    period::Period,
     progress::Progress,
+    questions::{Answer, Case, describe},
+    reconcile::{Findings, Terms, reconcile},
     repeats,
     scratch::Run,
-    snapshot::{self, Snapshot},
+    snapshot::{Snapshot, end_of, written_after},
     source::{Line, Source},
-    split_day::{Cells, Edges},
-    updated,
+    withdrawal::Reversals,
 };
-use anyhow::{Context, Result};
-use troth_terminal::show;
+use crate::reader;
+use anyhow::{Context, Result, bail};
+use itertools::Itertools;
+use troth_model::{Condition, Height, Value};
 
-/// What is known about the lines that may or may not be stored rows.
-struct Answers {
-    split_day: Option<Answer>,
-    zeros: Option<Answer>,
-    lookalikes: Option<Answer>,
+/// An account that has no row in a statement's days is sought so many days before them, in turn.
+const DAYS_BACK: [i64; 2] = [35, 400];
+
+/// A comparison that the user need not be asked about, or has been.
+pub struct Compared<'a> {
+    pub period: Period<'a>,
+    pub lines: Run<Line>,
+    pub findings: Findings,
+    /// What the home is to remember once the lines are stored.
+    pub closings: Option<Closings>,
 }
 
 impl Import<'_> {
+    /// Whether the table may hold a line under another key than the line's own, or under none.
+    pub fn is_compared(&self, source: &Source, progress: &Progress) -> Result<bool> {
+        let Some(key) = repeats::lookup_key(self.table, &source.filled_places) else { return Ok(false) };
+        let columns = Vec::from_iter(key.iter().map(|&id| (reader::place(id), &self.table.columns[id.index()])));
+        let is_vague = columns.iter().any(|(_, column)| column.kind.is_text() || column.nullable);
+        let is_generated = |row: &[Value]| columns.iter().any(|(n, column)| column.is_placeholder(row[*n].cell()));
+        let has_generated = columns.iter().any(|(_, column)| column.has_generated_default())
+            && source
+                .lines
+                .items()
+                .process_results(|mut lines| lines.any(|line| line.row.is_ok_and(|row| is_generated(&row))))?;
+        let needs_it = self.args.mapping.is_some() && is_vague || repeats::key_of_all(self.table, source)?.is_none();
+        Ok(progress.settled_by_v1.up_to == 0 && (source.formula.is_some() || needs_it && !has_generated))
+    }
+
+    /// `began` is the height of the import's first plan, if it has sent anything since.
+    pub async fn compare<'a>(
+        &'a self,
+        source: &'a Source,
+        snapshot: Snapshot<'_>,
+        began: Option<Height>,
+        is_finished: bool,
+    ) -> Result<Compared<'a>> {
+        let answers = &self.args.answers;
+        let period = Period::of(self.table, source, [answers.from, answers.to])?;
+        let mut closings =
+            source.is_statement().then(|| Closings::read(self.home, self.destination(), &period)).transpose()?;
+        let opening = match &closings {
+            Some(closings) => closings.judge(&period, snapshot).await?,
+            None => Opening::Unknown,
+        };
+        let first_day = period.days.as_ref().map(|days| *days.start());
+        let heights = [began, answers.plan().map(|plan| plan.height)].into_iter().flatten();
+        let equal_rows = answers.equal_rows.or(is_finished.then_some(Answer::Same));
+        let mut terms = Terms {
+            baseline: end_of(heights.fold(snapshot.height, Height::min)),
+            continues: answers.add_all.map(|_| i64::MAX).or(first_day.filter(|_| opening == Opening::WithinDay)),
+            adopts_before: 0,
+            takes_equal_rows: equal_rows == Some(Answer::Same) && source.by_values().is_none(),
+        };
+        // The same account may have had other constants.
+        let is_same_account = answers.account == Some(Answer::Same) && source.by_values().is_some();
+        let sought = match is_same_account && source.is_statement() {
+            true => Condition::And(vec![period.owner.clone(), period.whole()]),
+            false => period.among(period.whole()),
+        };
+        let mut rows = overlap::rows(snapshot, sought, source.formula.as_ref().map(|it| it.place), self.home).await?;
+        if let Some(reversals) = Reversals::of(self.id, &period) {
+            rows = reversals.apply(snapshot, &period, rows, self.home).await?;
+        }
+        let (mut lines, mut findings) = reconcile(snapshot, &period, &rows, terms, self.home).await?;
+        // A finished import whose lines equal rows under other ids was told that those are the account's.
+        let was_same_account = is_finished && !findings.equals.is_empty() && findings.last_change == 0;
+        if is_same_account || was_same_account && source.by_values().is_some() {
+            terms.adopts_before = findings.oldest_own.unwrap_or(i128::MAX).min(terms.baseline + 1);
+            (lines, findings) = reconcile(snapshot, &period, &rows, terms, self.home).await?;
+        } else if answers.account.is_none() && !is_finished && source.by_values().is_some() {
+            let is_known = closings.as_ref().is_none_or(|closings| !closings.by_day.is_empty());
+            self.check_account(snapshot, &period, &findings, terms.baseline, is_known).await?;
+        }
+        let case = Case {
+            period: &period,
+            lines: &lines,
+            findings: &findings,
+            opening,
+            height: snapshot.height,
+            began,
+            is_finished,
+        };
+        // A finished import of lines with keys only has its rows counted.
+        if !is_finished || source.is_statement() {
+            answers.check_plan(&case)?;
+        }
+        closings.take_if(|_| !findings.missing.is_empty() && answers.replace.is_none());
+        closings.iter_mut().for_each(|closings| closings.revise(&period, terms.continues.is_none()));
+        Ok(Compared { period, lines, findings, closings })
+    }
+
+    /// Fails if rows that are not the account's by their ids may be so all the same, under an earlier label or mapping.
+    async fn check_account(
+        &self,
+        snapshot: Snapshot<'_>,
+        period: &Period<'_>,
+        findings: &Findings,
+        baseline: i128,
+        is_known: bool,
+    ) -> Result<()> {
+        let days = period.days.as_ref().filter(|_| findings.oldest_own.is_none_or(|since| since > baseline));
+        let equal = findings.equals.iter().min_by_key(|(_, stored)| stored.version.since);
+        let equal = equal.map(|(line, it)| {
+            (it.version.since, format!("line {line} equals the row ({})", describe(period, it.latest())))
+        });
+        let mut sign = equal
+            .or(days.and(findings.oldest_other).map(|since| (since, "the table has rows of the file's days".into())));
+        if let Some(days) = days.filter(|_| sign.is_none() && !is_known && !period.constants.is_empty()) {
+            let edges = [days.start(), days.end()].map(|&day| period.during(&(day..=day)));
+            let elsewhere =
+                period.oldest_own(snapshot, Condition::And(vec![period.owner.clone(), Condition::Or(edges.into())]));
+            sign = elsewhere.await?.map(|it| {
+                (it.since, format!("the label has the row ({}) with other constants", describe(period, &it.row)))
+            });
+        }
+        let is_older = |since: &i128| *since <= baseline && findings.oldest_own.is_none_or(|own| *since < own);
+        let Some((since, sign)) = sign.filter(|(since, _)| is_older(since)) else { return Ok(()) };
+        for (days, back) in period.days.iter().cartesian_product(DAYS_BACK) {
+            let earlier = period.among(period.during(&(days.start() - back..=days.start() - 1)));
+            if period
+                .oldest_own(snapshot, earlier)
+                .await?
+                .is_some_and(|own| own.since < since || findings.equals.is_empty())
+            {
+                return Ok(());
+            }
+        }
+        bail!(
+            "{sign}, but not from this label and mapping. Give --account same if such rows are this account's, as after \
+             a change to its mapping, or --account new if they are not"
+        )
+    }
+
     /// If the import has ended, returns the first line whose row is not in the table.
     pub async fn first_missing_line(&self, source: &Source, progress: &Progress) -> Result<Option<u64>> {
         // The record does not say which lines were bad. If any was, the exit code is 1 whatever the table holds.
-        let Some(last_line) = progress.ended_at().filter(|_| progress.bad == 0) else { return Ok(None) };
+        let last_line = progress.ended_at().filter(|_| progress.bad == 0 && !source.is_statement());
+        let Some(last_line) = last_line else { return Ok(None) };
         let snapshot = Snapshot::newest(self.light_client, self.table).await;
         let snapshot = snapshot.context("cannot confirm what an earlier run imported")?;
         if let Some(key) = repeats::lookup_key(self.table, &source.filled_places) {
-            let lost = keyless::first_lost_line(snapshot, source, key, progress.planned_at, self.home).await?;
-            if lost.is_some_and(|line| line <= last_line) {
-                return Ok(lost);
-            }
-            let zeros = self.args.leading_zeros.or(Some(Answer::Same));
-            let answers = |lookalikes| Answers { split_day: Some(Answer::Same), zeros, lookalikes: Some(lookalikes) };
-            let (stated, cells) = (self.args.lookalikes, Cells::new());
-            let lines = self.as_stored(source, snapshot, &cells, answers(stated.unwrap_or(Answer::New))).await?;
-            let missing = repeats::first_missing_line(snapshot, key, lines.items(), last_line).await?;
-            if missing.is_none() || stated.is_some() || self.has_lost_any(source, &lines, progress.planned_at).await? {
-                return Ok(missing);
-            }
-            // Nothing that the import stored is gone, so it may have been told that the line is the row that it looks like.
-            let lines = self.as_stored(source, snapshot, &cells, answers(Answer::Same)).await?;
-            return repeats::first_missing_line(snapshot, key, lines.items(), last_line).await;
+            let is_compared = self.is_compared(source, progress)?;
+            let lines = match is_compared {
+                true => self.compare(source, snapshot, Some(progress.planned_at), true).await?.lines,
+                false => source.lines.clone(),
+            };
+            return repeats::first_missing_line(snapshot, key, lines.items(), last_line, is_compared).await;
         }
         let after = Some(progress.planned_at).filter(|_| progress.settled_by_v1.up_to == 0);
-        let places = &source.compared_places;
-        let search = Search::new(places.clone(), places.clone(), after);
-        let overlap = Overlap::find(snapshot, &source.lines, search, self.home).await?;
-        Ok(overlap.first_missing_line()?.filter(|&line| line <= last_line))
+        let mut first = None;
+        let visit =
+            |rows: usize, lines: Vec<Line>| first = first.into_iter().chain(lines.get(rows).map(|it| it.number)).min();
+        self.count_equal_rows(source, snapshot, &source.compared_places, after, visit).await?;
+        Ok(first.filter(|&line| line <= last_line))
     }
 
-    /// Only an import with a mapping looks for its lines under other keys.
-    pub fn matcher<'a>(&'a self, source: &'a Source, zeros: Option<Answer>) -> Option<Matcher<'a>> {
-        Matcher::new(self.table, source, zeros).filter(|_| self.args.mapping.is_some())
-    }
-
-    /// Makes the plan, or makes again that of an earlier run. Returns `None` if that comes out differently.
-    pub async fn plan(&self, source: &Source, progress: &mut Progress, remembered: &Cells) -> Result<Option<Plan>> {
-        let is_resumed = progress.last_group > 0;
-        if !is_resumed {
-            progress.planned_at = snapshot::present_height(self.light_client).await?;
-        }
-        let snapshot = self.snapshot_of(progress);
-        let refusal = if progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
-        let split_day = self.args.split_day.or(progress.has_begun().then_some(Answer::Same));
-        let (zeros, lookalikes) = (self.args.leading_zeros, self.args.lookalikes);
-        let answers = Answers { split_day, zeros, lookalikes };
-        let mut lines = self.as_stored(source, snapshot, remembered, answers).await.context(refusal)?;
-        // The rows that version 1 stored from this very file may equal its other lines.
-        if progress.settled_by_v1.up_to == 0 {
-            lines = self.without_stored_keyless(source, snapshot, lines).await.context(refusal)?;
-        }
-        // Without a mapping, stored lines are passed over only by a plan that tries rejected ones again.
-        let is_retry = !is_resumed && progress.imported > 0 && progress.settled_by_v1.up_to == 0;
-        let mut plan = self.plan_of(source, lines.clone(), snapshot, is_retry).await.context(refusal)?;
-        let mut hash = plan.hash(&source.filled_places)?;
-        if is_resumed && progress.plan_hash != hash && self.args.mapping.is_none() {
-            plan = self.plan_of(source, lines, snapshot, true).await.context(refusal)?;
-            hash = plan.hash(&source.filled_places)?;
-        }
-        if is_resumed && progress.plan_hash != hash {
-            return Ok(None);
-        }
-        progress.plan_hash = hash;
-        progress.keeps_order = plan.keeps_order;
-        if plan.stored_lines > 0 {
-            self.note(&format!("The table already holds {} of the file.", show::count(plan.stored_lines, "line")));
-        }
-        Ok(Some(plan))
-    }
-
-    /// Whether a version that looked lines up by their ids alone made the record's plan of these lines.
-    pub async fn is_planned(&self, source: &Source, progress: &Progress) -> Result<bool> {
-        let plan = self.plan_of(source, source.lines.clone(), self.snapshot_of(progress), false).await?;
-        Ok(plan.hash(&source.filled_places)? == progress.plan_hash)
-    }
-
-    async fn plan_of(&self, source: &Source, lines: Run<Line>, snapshot: Snapshot<'_>, is_retry: bool) -> Result<Plan> {
-        Plan::make(source, lines, self.id, snapshot, is_retry || self.args.mapping.is_some(), self.home).await
-    }
-
-    fn snapshot_of(&self, progress: &Progress) -> Snapshot<'_> {
-        Snapshot { light_client: self.light_client, table: self.table, height: progress.planned_at }
-    }
-
-    async fn without_stored_keyless(
+    /// Visits each set of equal lines, with the number of present rows that equal them and were written `after` that height.
+    /// It reads the rows that lie within the file's values at the `bounded` places.
+    pub async fn count_equal_rows(
         &self,
         source: &Source,
         snapshot: Snapshot<'_>,
-        lines: Run<Line>,
-    ) -> Result<Run<Line>> {
-        let (lines, stored) = keyless::without_stored(snapshot, source, lines, self.args.lookalikes, self.home).await?;
-        if let Some(first) = stored.first() {
-            let count = show::count(stored.len() as u64, "line");
-            self.note(&format!("Taken for equal stored rows, for lack of a key: {count}, starting with line {first}."));
-        }
-        Ok(lines)
-    }
-
-    /// The lines. With a mapping, those that the table holds get the keys that they have there.
-    async fn as_stored(
-        &self,
-        source: &Source,
-        snapshot: Snapshot<'_>,
-        remembered: &Cells,
-        Answers { split_day, zeros, lookalikes }: Answers,
-    ) -> Result<Run<Line>> {
-        let mut matcher = match self.matcher(source, zeros) {
-            Some(matcher) if !snapshot.is_empty().await? => matcher,
-            _ => return Ok(source.lines.clone()),
-        };
-        let overlap = Overlap::find(snapshot, &source.lines, matcher.search(None), self.home).await?;
-        let mut suspects = Matches::new();
-        if lookalikes != Some(Answer::New) {
-            suspects.extend(updated::stored_rows(snapshot, &overlap, &mut matcher).await?);
-            suspects.extend(misread::stored_rows(snapshot, &matcher, self.home).await?);
-        }
-        let (lines, findings) = match Edges::of(self.table, source)?.filter(|_| split_day != Some(Answer::Same)) {
-            None => adopt(&overlap, &suspects, &mut matcher, |_| {}, lookalikes, self.home)?,
-            Some(mut edges) => {
-                let ruling = edges.rule(&overlap, &mut matcher, remembered, split_day)?;
-                ruling.notes.iter().for_each(|note| self.note(note));
-                let revise = |pairing: &mut _| edges.revise(&ruling, remembered, pairing);
-                adopt(&overlap, &suspects, &mut matcher, revise, lookalikes, self.home)?
-            }
-        };
-        findings.check(zeros)?;
-        findings.notes().for_each(|note| self.note(&note));
-        match &source.formula {
-            Some(formula) => repeats::without_guessed_ids(snapshot, source, formula.place, lines, self.home).await,
-            None => Ok(lines),
-        }
+        bounded: &[usize],
+        after: Option<Height>,
+        mut visit: impl FnMut(usize, Vec<Line>),
+    ) -> Result<()> {
+        let bounds = overlap::bounds(&source.lines, bounded.iter().copied())?;
+        let sought = Condition::And([bounds].into_iter().chain(after.map(written_after)).collect());
+        let rows = overlap::rows(snapshot, sought, None, self.home).await?;
+        Ok(overlap::for_each_set(
+            self.table,
+            &source.compared_places,
+            (&rows, &source.lines),
+            self.home,
+            |rows, lines| {
+                visit(rows.iter().filter(|stored| stored.state == State::Present).count(), lines);
+                Ok(())
+            },
+        )?)
     }
 }

@@ -4,15 +4,11 @@
 //! none. Each is named by a hash of its signing key, its mapping and its file, so it is found by trying every key that the
 //! member has had. It gets a subject once a run has shown that it reads the file in the same way.
 
-use super::{
-    record::{self, Record, Stored},
-    split_day::Cells,
-};
+use super::record::{self, Record, Stored};
 use crate::reader::meaning::Fingerprint;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{fs, path::Path};
-use troth_model::Height;
+use std::path::Path;
 
 const EXTENSION: &str = "subject";
 const VERSION_1: &[u8] = b"troth import subject 1\n";
@@ -27,7 +23,8 @@ pub struct Subject {
     pub sheet: Option<String>,
     /// What the rows mean, however the file spells and orders them.
     pub rows: Fingerprint,
-    pub cells: Cells,
+    /// Nothing reads these any more. They are a part of the format.
+    pub cells: Vec<(Fingerprint, Fingerprint)>,
 }
 
 /// The records of one destination, by their names.
@@ -39,7 +36,7 @@ pub struct History {
 
 impl Subject {
     pub fn store(&self, record: &Record) -> Result<()> {
-        record.store_beside(EXTENSION, VERSION_1, self)
+        record::store(&record.path().with_extension(EXTENSION), VERSION_1, self)
     }
 }
 
@@ -49,19 +46,10 @@ impl History {
         let mut history = Self { known: Vec::new(), unknown: Vec::new() };
         for name in record::names(home)? {
             let path = home.join(&name).with_extension(EXTENSION);
-            if !path.try_exists()? {
-                history.unknown.push(name);
-                continue;
+            match record::load::<Subject>(&path, VERSION_1)? {
+                None => history.unknown.push(name),
+                Some(subject) => history.known.extend((subject.destination == destination).then_some((name, subject))),
             }
-            let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-            let subject: Subject =
-                bytes.strip_prefix(VERSION_1).and_then(record::decode_hashed).with_context(|| {
-                    format!(
-                        "{} is damaged; delete it, and this home may forget the import that it describes",
-                        path.display()
-                    )
-                })?;
-            history.known.extend((subject.destination == destination).then_some((name, subject)));
         }
         Ok(history)
     }
@@ -83,17 +71,5 @@ impl History {
 
     pub fn has(&self, name: &str) -> bool {
         self.known.iter().map(|(name, _)| name).chain(&self.unknown).any(|other| other == name)
-    }
-
-    /// Those that the other records remember. A plan that is made again heeds only the imports planned `before` it.
-    pub fn cells_beside(&self, home: &Path, own: Option<&str>, before: Option<Height>) -> Result<Cells> {
-        let mut cells = Cells::new();
-        for (name, subject) in self.known.iter().filter(|(name, _)| Some(name.as_str()) != own) {
-            match before.filter(|_| !subject.cells.is_empty()) {
-                Some(height) if Stored::read(home, name)?.into_progress().0.planned_at >= height => {}
-                _ => cells.extend(&subject.cells),
-            }
-        }
-        Ok(cells)
     }
 }

@@ -1,27 +1,26 @@
 //! `troth import`, whose manual is docs/importing.md.
 //!
-//! It reads the whole file ([`source`]), decides which lines go together and in what order ([`plan`]), and only then
-//! sends them ([`sender`]). A [`Record`] in the client's home lets a later run go on where this one stopped.
+//! It reads the whole file ([`source`]), compares it with the table ([`reconcile`]), asks what only the user can know
+//! ([`questions`]), decides which lines go together and in what order ([`plan`]), and only then sends them ([`sender`]).
+//! A [`Record`] in the client's home lets a later run go on where this one stopped.
 
-mod adoption;
+mod closings;
 mod compare;
 mod gather;
 mod groups;
 mod history;
-mod keyless;
+mod keys;
 mod ledger;
-mod lookalikes;
 mod migration;
-mod misread;
-mod moves;
 mod overlap;
-mod overtaken;
-mod pairing;
+mod period;
 mod plan;
 mod preview;
 mod progress;
+mod questions;
 pub mod reader;
 mod recognise;
+mod reconcile;
 mod record;
 mod repeats;
 mod resume;
@@ -30,20 +29,17 @@ mod scratch;
 mod sender;
 mod snapshot;
 mod source;
-mod split_day;
-mod updated;
 mod window;
+mod withdrawal;
 
 use anyhow::{Context, Result, bail, ensure};
-use history::History;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use pairing::Answer;
 use progress::{BadLine, Progress};
 use reader::Mapping;
 use recognise::Recognised;
 use record::Record;
-use resume::Planning;
 use sender::Sender;
+use snapshot::Snapshot;
 use source::{Input, Source};
 use std::{
     path::{Path, PathBuf},
@@ -65,7 +61,8 @@ const READ_DIFFERENTLY: &str = "an earlier run read this file differently; give 
     in a new file, or mend the whole file if its ids are made. Any bad line makes the exit code 1.\n\
     Lines that a FOR EACH equation binds, such as the legs of a double entry, are stored together or not at all, \
     wherever they lie in the file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
-    A finished import sends only its rejected lines again, and fails if its rows have since been deleted or changed.\n\n\
+    A statement, whose ids are made from its values, is the authority for its account over its days. If it does more than \
+    add later lines, the import shows what is kept, added and missing, and asks.\n\n\
     A mapping takes the options above as keys. With one, lines that the table already holds are passed over:\n  \
     dates = \"dmy\"\n  [columns]\n  id = { make-id = \"bank\" }\n  fund = { value = 7 }\n  at = \"Date\"\n  \
     amount = { from = \"Value\", multiply = 100 }\ndocs/importing.md has the rest."
@@ -87,21 +84,11 @@ pub struct Args {
     // With this, a few unreadable lines do not hold up a large file. It is off because such lines often mean that the
     // whole file is misread, and rows are permanent. Turn it on once a dry run has shown that the others are right.
     // See journal/2027-01-08-an-import-checks-and-gathers-first.md.
-    /// Import the other lines even if some cannot be read
+    /// Import the other lines even if some cannot be read, or all of the first are rejected
     #[arg(long)]
     skip_bad_lines: bool,
-    /// What the lines of the file's first or last day are that equal stored rows, if exports split that day and ids are
-    /// made from values [default: the same, but refuse them if there is a sign that they are new]
-    #[arg(long, value_enum, value_name = "WHAT")]
-    split_day: Option<Answer>,
-    /// What a line is that equals a stored row, except that one has a key or reference such as 007 and the other 7
-    /// [default: refuse the file]
-    #[arg(long, value_enum, value_name = "WHAT")]
-    leading_zeros: Option<Answer>,
-    /// What the lines are that look like stored rows which the file lacks, or that equal stored rows and have an empty key
-    /// [default: refuse the file]
-    #[arg(long, value_enum, value_name = "WHAT")]
-    lookalikes: Option<Answer>,
+    #[command(flatten)]
+    answers: questions::Answers,
     #[command(flatten)]
     connect: connect::Args,
     #[command(flatten)]
@@ -142,7 +129,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 impl Import<'_> {
     async fn run(&self, input: &Input, mut mapping: Mapping, key: SecretKey) -> Result<ExitCode> {
-        let Recognised { mut source, record, mut progress, old_batches, mut subject, is_recognised, remembered, _lock } =
+        let Recognised { mut source, record, mut progress, old_batches, mut subject, is_recognised, _lock } =
             self.recognise(input, &mut mapping, key.public()).await?;
         if progress.last_group > 0 && progress.unreadable_lines != source.unreadable_lines {
             // A line that an earlier version read may now need an option, which its message names.
@@ -152,14 +139,26 @@ impl Import<'_> {
         progress.unreadable_lines = source.unreadable_lines;
         self.confirm_earlier_runs(&source, &progress, &record).await?;
         let had_ended = progress.ended_at().is_some();
-        let (last_group, had_imported) = (progress.last_group, progress.has_begun());
+        let (had_imported, imported_before) = (progress.has_begun(), progress.imported);
+        let last_group = progress.last_group;
 
         progress.settled_by_v1.remove_from(&mut source.lines, self.home)?;
         self.check_lines(&source, &progress)?;
+        self.args.answers.check_file(&source).context("nothing was imported")?;
         input.ensure_unchanged()?;
         let Self { light_client, bar, .. } = self;
         let network = light_client.network();
-        let sender = Sender { light_client, network, key, table: self.id, bar, window: Window::default() };
+        let sender = Sender {
+            light_client,
+            network,
+            key,
+            table: self.id,
+            bar,
+            window: Window::default(),
+            guard: None.into(),
+            is_overtaken: false.into(),
+            persists: self.args.skip_bad_lines,
+        };
         if !old_batches.is_empty() {
             migration::settle(&old_batches, &mut progress, &sender).await?;
             progress.settled_by_v1.remove_from(&mut source.lines, self.home)?;
@@ -168,26 +167,18 @@ impl Import<'_> {
         let mut sent = Ok(());
         let starts_over = self.starts_over(&source, &progress).await?;
         if !had_ended || last_group == 0 || starts_over {
-            let _turn = self.wait_for_turn(&source)?;
-            if starts_over {
-                ensure!(is_recognised || self.is_planned(&source, &progress).await?, other_plan(&record));
-            }
-            let planning = Planning { source: &source, remembered: &remembered, sender: &sender, record: &record };
-            let (plan, overtaken) = match starts_over {
-                true => (self.start_over(planning, &mut progress).await?, Default::default()),
-                false => self.go_on(planning, &mut progress).await?,
-            };
-            subject.take().map(|subject| subject.store(&record)).transpose()?;
-            bar.reset();
-            bar.set_length(source.last_line);
-            bar.set_message("sending");
-            sent = sender.send_all(plan.groups()?, &overtaken, &mut progress, &record).await;
+            ensure!(!starts_over || is_recognised || self.is_planned(&source, &progress).await?, other_plan(&record));
+            let store_subject = || subject.take().map_or(Ok(()), |subject| subject.store(&record));
+            sent = self.send(&source, &sender, (&record, &mut progress), starts_over, store_subject).await?;
         }
         subject.map(|subject| subject.store(&record)).transpose()?;
         bar.finish_and_clear();
 
         let Progress { imported, bad, .. } = progress;
-        let is_repeat = had_ended && !starts_over && progress.last_group == last_group;
+        let is_repeat = match source.is_statement() {
+            true => had_ended && imported == imported_before && progress.rejected() == 0,
+            false => had_ended && !starts_over && progress.last_group == last_group,
+        };
         let when = if is_repeat { " by an earlier run, and none by this one" } else { "" };
         show::note(&format!("{} imported{when}; {}", show::count(imported, "row"), show::count(bad, "bad line")));
         if is_repeat && progress.rejected() > 0 {
@@ -220,8 +211,22 @@ impl Import<'_> {
         let source = self.read(input, mapping)?;
         let mut progress = Progress::default();
         self.check_lines(&source, &progress)?;
-        let remembered = History::read(self.home, self.destination())?.cells_beside(self.home, None, None)?;
-        let plan = self.plan(&source, &mut progress, &remembered).await?.expect("there is no earlier plan");
+        self.args.answers.check_file(&source)?;
+        let snapshot = Snapshot::newest(self.light_client, self.table).await?;
+        let compared = match self.is_compared(&source, &progress)? {
+            true => Some(self.compare(&source, snapshot, None, false).await?),
+            false => None,
+        };
+        let lines = compared.as_ref().map_or(&source.lines, |compared| &compared.lines);
+        let plan = self.plan(&source, lines, snapshot, &mut progress).await?.expect("there is no earlier plan");
+        self.tell_held(
+            &source,
+            plan.stored_lines + compared.as_ref().map_or(0, |it| it.findings.kept),
+            compared.as_ref(),
+        );
+        if let Some(Err(doubt)) = source.is_statement().then(|| self.args.answers.check_control(&source)) {
+            self.note(&format!("The import itself will stop: {doubt}."));
+        }
         self.bar.finish_and_clear();
         let rows = preview::print(self.table, &source.filled_places, plan.groups()?)?;
         show::note(&format!("{} would be sent. This was a dry run, so nothing was.", show::count(rows, "row")));

@@ -4,7 +4,6 @@
 //! as if they were the whole file. Until a record of version 2 has replaced the old one, every run repeats these steps.
 
 use super::{
-    overtaken::Overtaken,
     progress::{Fate, Progress},
     scratch::{Run, Spool},
     sender::Sender,
@@ -54,7 +53,7 @@ pub async fn settle(batches: &[BatchV1], progress: &mut Progress, sender: &Sende
     let signed = Vec::from_iter(batches.iter().filter_map(|batch| Some((&batch.lines, batch.signed.as_ref()?))));
     let round = signed.iter().map(|(_, bytes)| SignedTransaction::decode(sender.network, bytes));
     let round = round.collect::<Result<Vec<_>, _>>()?;
-    let (fates, _) = sender.send(&round, &Overtaken::default()).await?;
+    let (fates, _) = sender.send(&round, false).await?;
     for ((lines, _), fate) in signed.into_iter().zip(fates) {
         if matches!(fate, Fate::Committed(_)) {
             progress.imported += lines.len() as u64;

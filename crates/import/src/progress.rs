@@ -45,6 +45,9 @@ pub struct Progress {
     /// A round then has only batches of one stage.
     #[borsh(skip)]
     pub keeps_order: bool,
+    /// Whether each transaction must wait for the one before it, since it asserts that nothing was written after that.
+    #[borsh(skip)]
+    pub is_serial: bool,
     /// That of the rounds that were settled while a later one was on its way.
     #[borsh(skip)]
     last_commit: Option<Version>,
@@ -104,26 +107,6 @@ impl Progress {
     /// How many sound lines were not stored.
     pub fn rejected(&self) -> u64 {
         self.bad.saturating_sub(self.unreadable_lines)
-    }
-
-    /// The lines of the groups that are taken and not yet settled.
-    pub fn waiting_lines(&self) -> impl Iterator<Item = u64> {
-        self.batches.iter().flat_map(|batch| &batch.groups).flat_map(|group| group.lines.iter().copied())
-    }
-
-    /// The batches that an earlier run signed.
-    pub fn signed(&mut self) -> &mut [Batch] {
-        let count = self.signed_batches();
-        &mut self.batches[..count]
-    }
-
-    /// Lets `revise` change the groups that are taken but not signed. It may empty them.
-    pub fn revise_unsigned(&mut self, revise: impl Fn(&mut Group)) {
-        for batch in self.batches.iter_mut().filter(|batch| batch.signed.is_none()) {
-            batch.groups.iter_mut().for_each(&revise);
-            batch.groups.retain(|group| !group.lines.is_empty());
-        }
-        self.batches.retain(|batch| !batch.groups.is_empty());
     }
 
     /// Drops the plan and the bad lines, and returns the batches that were signed. Their fates are yet to be counted.
@@ -198,6 +181,7 @@ impl Progress {
     /// How many of the first batches may commit in any order. Stages count on every line before them being stored.
     fn independent_batches(&self) -> usize {
         match self.batches.first().and_then(|first| first.stage).filter(|_| self.bad == 0) {
+            _ if self.is_serial => 1,
             _ if !self.keeps_order => self.batches.len(),
             Some(stage) => self.batches.iter().take_while(|batch| batch.stage == Some(stage)).count(),
             None => 1,

@@ -5,6 +5,7 @@
 
 #[cfg(test)]
 mod against_postgres;
+pub mod balances;
 mod compact_times;
 mod counters;
 mod csv;
@@ -39,13 +40,13 @@ pub use id_formula::IdFormula;
 pub use ids::Origin;
 pub use mapping::Mapping;
 pub use options::Options;
-pub use spellings::Style;
-pub use time::local_seconds;
+pub use time::{day_of, local_seconds, start_of_day};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use balances::{Balances, Figures};
 use currency_columns::CurrencyColumns;
 use field::Field;
-use header_signs::ZoneWitnesses;
+use header_signs::Zones;
 use ids::Ids;
 use input::Input;
 use layout::Layout;
@@ -76,7 +77,10 @@ pub struct Rows<'a> {
     tally: Tally<'a>,
     endings: Endings,
     currency_columns: CurrencyColumns,
-    zone_witnesses: ZoneWitnesses,
+    zones: Zones,
+    balances: Balances,
+    /// The place of the first time that the file gives. A line is of that day.
+    pub time_place: Option<usize>,
     /// The file has the table's own columns, and its writer does not quote everything, so quotes around a blank are meant.
     may_have_blank_rows: bool,
     quoted_empty_lines: LineList,
@@ -137,6 +141,9 @@ impl<'a> Rows<'a> {
         let layout = Layout::bind(&input, table, mapping).with_context(in_header)?;
         let formula = IdFormula::new(&layout, table, mapping)?;
         let ids = formula.map(|formula| Ids::new(formula, &layout, &input.header, dir)).transpose()?;
+        let time = layout.fields.iter().filter(|field| field.column.kind.is_time() && !field.is_constant());
+        let time_place = time.map(|field| field.place).min();
+        let is_statement = time_place.is_some() && ids.as_ref().is_some_and(|ids| !ids.formula.has_reference());
         let mut read_places = Vec::from_iter(layout.fields.iter().map(|field| field.place));
         read_places.sort_unstable();
         let row = Vec::from_iter(table.declared().iter().map(|column| column.default.clone()));
@@ -145,7 +152,9 @@ impl<'a> Rows<'a> {
             tally: Tally::new(table, &layout),
             endings: Endings::new(&layout.fields, input.width),
             currency_columns: CurrencyColumns::new(&input.header),
-            zone_witnesses: ZoneWitnesses::new(&layout::names_in(&input.header)),
+            zones: Zones::new(layout::names_in(&input.header), &layout, mapping),
+            balances: Balances::new(&layout::names_in(&input.header), &layout, options, is_statement)?,
+            time_place,
             may_have_blank_rows: mapping.columns.is_empty() && !input.header.has_quotes,
             quoted_empty_lines: LineList::default(),
             input,
@@ -171,7 +180,7 @@ impl<'a> Rows<'a> {
         while self.next_record()? {
             let read = self.read_row();
             if read.is_err() {
-                self.tally.pass_over(&self.layout.fields, &self.record);
+                self.pass_over();
             }
             match read {
                 Ok(false) => continue,
@@ -255,21 +264,26 @@ impl<'a> Rows<'a> {
         self.layout.fields.iter().filter(|field| field.is_constant()).map(|field| field.place).collect()
     }
 
+    /// The places of the columns that hold money.
+    pub fn money_places(&self) -> Vec<usize> {
+        self.layout.money_fields.iter().map(|&n| self.layout.fields[n].place).collect()
+    }
+
     /// Call it after the last row. It refuses the file for a doubt that only a whole column raises.
-    pub fn check_columns(&self) -> Result<()> {
-        let check = |field: &Field| {
-            field.check_column(self.input.is_comma_separated()).with_context(|| format!("column {}", field.column.name))
-        };
+    pub fn check_columns(&self) -> Result<Figures> {
+        let check = |field: &Field| field.check_column(self.input.is_comma_separated()).with_context(|| field.name());
         self.layout.fields.iter().try_for_each(check)?;
         self.ids.iter().filter(|_| self.mapping.options.repeats.is_none()).try_for_each(|ids| ids.joined.check())?;
         if !self.mapping.options.verbatim {
-            let names = layout::names_in(&self.input.header);
-            header_signs::check(&names, &self.zone_witnesses.rows, &self.layout, self.table, self.mapping)?;
+            self.zones.check(&self.layout, self.mapping)?;
             self.layout.check_filters()?;
             self.input.check_encoding()?;
             self.currency_columns.check(&self.input.header, &self.layout, self.table, &self.mapping.options)?;
         }
-        if self.totals_action() == Some(Action::Keep) { Ok(()) } else { self.tally.check_ends() }
+        if self.totals_action() != Some(Action::Keep) {
+            self.tally.check_ends()?;
+        }
+        self.balances.check()
     }
 
     /// Tells what has been passed over so far.
@@ -321,7 +335,7 @@ impl<'a> Rows<'a> {
         self.tally.advance(&self.record, matches!(self.next.1, Ok(true)).then_some(&self.next.0));
         let is_wanted = self.is_wanted();
         if matches!(is_wanted, Ok(false)) {
-            self.tally.pass_over(&self.layout.fields, &self.record);
+            self.pass_over();
             self.lines_left_out += 1;
             return Ok(false);
         }
@@ -348,11 +362,17 @@ impl<'a> Rows<'a> {
                 self.mapping.options.repeats,
             )?
         {
-            self.tally.pass_over(&self.layout.fields, &self.record);
+            self.pass_over();
             self.repeated_lines.push(self.record.line);
             return Ok(false);
         }
         Ok(true)
+    }
+
+    /// Takes note of a line that is no row, and no row of totals.
+    fn pass_over(&mut self) {
+        self.tally.pass_over(&self.layout.fields, &self.record);
+        self.balances.pass_over();
     }
 
     fn totals_action(&self) -> Option<Action> {
@@ -389,7 +409,9 @@ impl<'a> Rows<'a> {
         self.tally.add(&self.layout.fields, &self.record);
         self.endings.see(&self.layout.fields, &self.record);
         self.currency_columns.see(&self.record);
-        self.zone_witnesses.see(&self.layout.fields, &self.record);
+        self.zones.see(&self.record);
+        let day = |place: usize| day_of(&self.row[place], &self.table.declared()[place].kind, &self.mapping.options);
+        self.balances.add(&self.layout.fields, &self.record, self.time_place.and_then(day));
         self.flaw = None;
         Ok(())
     }

@@ -4,12 +4,10 @@ use super::{
     Import, READ_DIFFERENTLY,
     history::{History, Subject},
     migration::BatchV1,
-    pairing::Answer,
     progress::Progress,
     record::{self, Record, Stored},
     repeats, snapshot,
     source::{Input, Source},
-    split_day::{Cells, Edges},
 };
 use crate::reader::{
     Mapping,
@@ -30,7 +28,6 @@ pub struct Recognised {
     pub subject: Option<Subject>,
     /// The record is known to be of these very rows, as one without a subject is not.
     pub is_recognised: bool,
-    pub remembered: Cells,
     /// Two runs with different keys or files could otherwise each begin a record of the same rows.
     pub _lock: File,
 }
@@ -62,7 +59,8 @@ impl Import<'_> {
         mapping.options.verbatim |= is_from_v1;
         let source = self.read(input, mapping)?;
 
-        let rows = fingerprint(&(source.digest, self.args.split_day == Some(Answer::New)));
+        // Earlier releases set the flag for the rest of a split day.
+        let [rows, split_rows] = [false, true].map(|flag| fingerprint(&(source.digest, flag)));
         let _lock = record::lock(self.home, &hex::encode(fingerprint(&(destination, member, source.digest))))?;
         let history = History::read(self.home, destination)?;
         let sheet = source.sheets.first().cloned();
@@ -70,7 +68,7 @@ impl Import<'_> {
         let old_record =
             if same_file.is_none() { self.old_record(old_records, input, mapping, &source).await? } else { None };
         // Rows with a key are found in the table. Others are known only here, also in a file that was saved again.
-        let has_key = repeats::key_of_all(self.table, &source)?.is_some();
+        let has_key = source.formula.is_some() || repeats::key_of_all(self.table, &source)?.is_some();
         let is_twin = |other: &Subject| !has_key && other.file != file && other.rows == rows;
         let twin = history.find(self.home, member, is_twin)?.filter(|_| same_file.is_none() && old_record.is_none());
         let name = match same_file.or(twin).map(|(name, _)| name.clone()).or(old_record) {
@@ -84,7 +82,7 @@ impl Import<'_> {
         let (progress, old_batches) = stored.into_progress();
         let path = record.path().display();
         ensure!(
-            same_file.is_none_or(|(_, earlier)| earlier.rows == rows),
+            same_file.is_none_or(|(_, earlier)| [rows, split_rows].contains(&earlier.rows)),
             "{READ_DIFFERENTLY}. Nothing was imported now. To import the file afresh, delete {path}"
         );
         ensure!(
@@ -92,12 +90,10 @@ impl Import<'_> {
             "an earlier run imported the very same rows from another file, and they have no key to tell them apart. \
              Nothing was imported now. To store them a second time, delete {path}"
         );
-        let cells = Edges::of(self.table, &source)?.map(|edges| edges.cells()).transpose()?.unwrap_or_default();
-        let subject = same_file.is_none().then_some(Subject { destination, member, file, sheet, rows, cells });
+        let subject =
+            same_file.is_none().then_some(Subject { destination, member, file, sheet, rows, cells: Vec::new() });
         let is_recognised = same_file.is_some();
-        let planned_at = (progress.last_group > 0).then_some(progress.planned_at);
-        let remembered = history.cells_beside(self.home, Some(&name), planned_at)?;
-        Ok(Recognised { source, record, progress, old_batches, subject, is_recognised, remembered, _lock })
+        Ok(Recognised { source, record, progress, old_batches, subject, is_recognised, _lock })
     }
 
     pub fn destination(&self) -> Fingerprint {

@@ -22,7 +22,6 @@ pub enum Stored {
 }
 
 pub struct Record {
-    dir: PathBuf,
     path: PathBuf,
     _lock: File,
 }
@@ -88,7 +87,7 @@ impl Record {
     /// Also returns what an earlier run stored under this name.
     pub fn open(home: &Path, name: &str) -> Result<(Self, Stored)> {
         let path = home.join(name).with_extension(EXTENSION);
-        Ok((Self { dir: home.into(), path, _lock: lock(home, name)? }, Stored::read(home, name)?))
+        Ok((Self { path, _lock: lock(home, name)? }, Stored::read(home, name)?))
     }
 
     pub fn path(&self) -> &Path {
@@ -96,21 +95,32 @@ impl Record {
     }
 
     pub fn store(&self, progress: &Progress) -> Result<()> {
-        self.store_beside(EXTENSION, VERSION_2, progress)
+        store(&self.path, VERSION_2, progress)
     }
+}
 
-    /// Writes the file that has the record's name and this extension. A crash at any point leaves the old or the new, whole.
-    pub fn store_beside(&self, extension: &str, version: &[u8], contents: &impl borsh::BorshSerialize) -> Result<()> {
-        let store = || {
-            let (draft, bytes) = (self.path.with_extension("draft"), borsh::to_vec(contents)?);
-            let mut file = File::create(&draft)?;
-            file.write_all(&[version, blake3::hash(&bytes).as_bytes(), &bytes].concat())?;
-            file.sync_all()?;
-            fs::rename(draft, self.path.with_extension(extension))?;
-            File::open(&self.dir)?.sync_all()
-        };
-        store().with_context(|| unusable(&self.dir))
+/// Writes a file of the home. A crash at any point leaves the old or the new, whole.
+pub fn store(path: &Path, version: &[u8], contents: &impl borsh::BorshSerialize) -> Result<()> {
+    let home = path.parent().expect("the file is in the home");
+    let store = || {
+        let (draft, bytes) = (path.with_extension("draft"), borsh::to_vec(contents)?);
+        let mut file = File::create(&draft)?;
+        file.write_all(&[version, blake3::hash(&bytes).as_bytes(), &bytes].concat())?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        File::open(home)?.sync_all()
+    };
+    store().with_context(|| unusable(home))
+}
+
+/// Reads what [`store`] has written, if there is such a file.
+pub fn load<T: borsh::BorshDeserialize>(path: &Path, version: &[u8]) -> Result<Option<T>> {
+    if !path.try_exists()? {
+        return Ok(None);
     }
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let damaged = || format!("{} is damaged; delete it, and this home forgets what it says", path.display());
+    bytes.strip_prefix(version).and_then(decode_hashed).map(Some).with_context(damaged)
 }
 
 fn decode(bytes: &[u8]) -> Option<Stored> {
@@ -120,7 +130,7 @@ fn decode(bytes: &[u8]) -> Option<Stored> {
     }
 }
 
-pub fn decode_hashed<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+fn decode_hashed<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     let (hash, bytes) = bytes.split_first_chunk::<32>()?;
     borsh::from_slice(Some(bytes).filter(|bytes| blake3::hash(bytes) == *hash)?).ok()
 }

@@ -5,15 +5,11 @@ use super::{
     snapshot::{QUERIES_AT_ONCE, Snapshot, holding_any, keys_per_query, values_in},
     source::{Line, Source},
 };
-use crate::reader::{
-    self,
-    meaning::{self, fingerprint},
-    place,
-};
+use crate::reader::{self, meaning, place};
 use anyhow::{Result, bail};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use std::{collections::HashMap, io, path::Path, pin::pin};
+use std::{io, path::Path, pin::pin};
 use troth_model::{ColumnId, Table, Value};
 
 /// The first key that the file gives or makes. Rows have none if validators generate their only key.
@@ -29,29 +25,15 @@ pub fn key_of_all<'a>(table: &'a Table, source: &Source) -> io::Result<Option<&'
     Ok((!any_lacks_key(table, key, &source.lines)?).then_some(key))
 }
 
-pub fn any_lacks_key(table: &Table, key: &[ColumnId], lines: &Run<Line>) -> io::Result<bool> {
+fn any_lacks_key(table: &Table, key: &[ColumnId], lines: &Run<Line>) -> io::Result<bool> {
     let mut columns = key.iter().map(|column| &table.columns[column.index()]);
     let lacks_key = |line: Line| line.row.is_ok() && row_with_key(table, key, &line).is_none();
     Ok(columns.any(|column| column.nullable || column.has_generated_default())
         && lines.items().process_results(|mut lines| lines.any(lacks_key))?)
 }
 
-/// Visits each of the `rows`, with whether the table holds its key.
-pub async fn look_up_keys(
-    snapshot: Snapshot<'_>,
-    key: &[ColumnId],
-    rows: Items<Vec<Value>>,
-    mut visit: impl FnMut(Vec<Value>, bool) -> io::Result<()>,
-) -> Result<()> {
-    let lines = rows.map_ok(|row| Line { group: 0, number: 0, stage: 0, row: Ok(row), origin: None });
-    let mut looked_up = pin!(look_up(snapshot, key, lines));
-    while let Some((line, held)) = looked_up.try_next().await? {
-        line.row.into_iter().try_for_each(|row| visit(row, held.is_some_and(|held| held != Held::Nothing)))?;
-    }
-    Ok(())
-}
-
-/// Returns the first line up to `last_line` whose row is not in the table, or differs there.
+/// Returns the first line up to `last_line` whose row is not in the table, or differs there. With `lacks_keyless`, a
+/// line with no key counts too.
 ///
 /// The record of a finished import is kept, since its run may have been killed before it could report. So the record
 /// cannot tell such a rerun from a wish to load the file again after its rows were deleted. Only the table can.
@@ -60,27 +42,18 @@ pub async fn first_missing_line(
     key: &[ColumnId],
     lines: Items<Line>,
     last_line: u64,
+    lacks_keyless: bool,
 ) -> Result<Option<u64>> {
     let mut looked_up = pin!(look_up(snapshot, key, lines));
     while let Some((line, held)) = looked_up.try_next().await?.filter(|(line, _)| line.number <= last_line) {
         if let Err(row) = line.row {
             bail!("an earlier run imported line {}, which is now refused: {}", line.number, row.why);
         }
-        if held.is_some_and(|held| held != Held::ItsRow) {
+        if held.map_or(lacks_keyless, |held| held != Held::ItsRow) {
             return Ok(Some(line.number));
         }
     }
     Ok(None)
-}
-
-/// The numbers of the lines that the table holds.
-pub async fn stored(
-    snapshot: Snapshot<'_>,
-    key: &[ColumnId],
-    lines: impl Iterator<Item = io::Result<Line>>,
-) -> Result<Vec<u64>> {
-    let number = async |(line, held): (Line, _)| Ok((held == Some(Held::ItsRow)).then_some(line.number));
-    look_up(snapshot, key, lines).try_filter_map(number).try_collect().await
 }
 
 /// Returns the lines that the table does not hold, and the number of the others.
@@ -100,40 +73,6 @@ pub async fn without_stored(
         }
     }
     Ok((new_lines.end_run()?, stored))
-}
-
-/// Keeps back the new lines of a reference if the table holds one of their ids with other values.
-///
-/// Any of those lines may be that row, changed, and would then be stored twice. So they all get its id, and the servers
-/// reject each of them.
-pub async fn without_guessed_ids(
-    snapshot: Snapshot<'_>,
-    source: &Source,
-    id_place: usize,
-    lines: Run<Line>,
-    dir: &Path,
-) -> Result<Run<Line>> {
-    let key = lookup_key(snapshot.table, &source.filled_places).filter(|_| !source.shared_references.is_empty());
-    let Some(key) = key else { return Ok(lines) };
-    let shared_reference = |line: &Line| {
-        Some(fingerprint(&line.origin.as_ref()?.reference)).filter(|it| source.shared_references.contains_key(it))
-    };
-    let sharing = lines.items().filter(|line| !line.as_ref().is_ok_and(|line| shared_reference(line).is_none()));
-    let mut looked_up = pin!(look_up(snapshot, key, sharing));
-    let mut taken_ids = HashMap::new();
-    while let Some((line, held)) = looked_up.try_next().await? {
-        let reference = shared_reference(&line).filter(|_| held == Some(Held::OtherValues));
-        taken_ids.extend(reference.map(|reference| (reference, line.made().0[id_place].clone())));
-    }
-    let mut spool = Spool::new(dir)?;
-    for line in lines.items() {
-        let mut line = line?;
-        if let (Some(id), Ok(row)) = (shared_reference(&line).and_then(|it| taken_ids.get(&it)), &mut line.row) {
-            row[id_place] = id.clone();
-        }
-        spool.push(&line)?;
-    }
-    Ok(spool.end_run()?)
 }
 
 /// What the table has under a line's key.
@@ -164,7 +103,7 @@ fn look_up(
     lookups.buffered(QUERIES_AT_ONCE).try_flatten()
 }
 
-pub fn row_with_key<'l>(table: &Table, key: &[ColumnId], line: &'l Line) -> Option<&'l [Value]> {
+fn row_with_key<'l>(table: &Table, key: &[ColumnId], line: &'l Line) -> Option<&'l [Value]> {
     let row = line.row.as_deref().ok()?;
     let is_known = |&column: &ColumnId| {
         let value = &row[place(column)];

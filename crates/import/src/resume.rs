@@ -1,150 +1,206 @@
-//! How a run gets its plan, given what earlier runs and other imports have done.
+//! How a run gets its plan and sends it, given what earlier runs and other imports have done.
 
 use super::{
-    Import, keyless, other_plan,
-    overlap::{Overlap, Search},
-    overtaken::Overtaken,
-    pairing::Answer,
+    Import,
+    compare::Compared,
+    other_plan,
     plan::Plan,
     progress::Progress,
     record::{self, Record},
     repeats,
     scratch::Run,
     sender::Sender,
-    snapshot::{Snapshot, holding_any, keys_per_query, values_in, written_after},
+    snapshot::{self, Snapshot, end_of, values_in},
     source::{Line, Source},
-    split_day::Cells,
+    withdrawal,
 };
 use crate::reader::{self, meaning::fingerprint};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use std::{collections::HashSet, fs::File};
-use troth_model::{Condition, Height};
+use troth_model::{Height, Version};
 use troth_terminal::show;
 
-/// What a run has at hand while it makes its plan.
-#[derive(Clone, Copy)]
-pub struct Planning<'a> {
-    pub source: &'a Source,
-    pub remembered: &'a Cells,
-    pub sender: &'a Sender<'a>,
-    pub record: &'a Record,
-}
+/// After so many plans in a row that only unrelated writes have overtaken, an import that withdraws nothing drops its guard.
+/// Otherwise a fund that takes gifts all day could keep its own statement out.
+const NEEDLESS_PLANS_MAX: u32 = 3;
 
 impl Import<'_> {
-    /// Imports that may spell the same lines differently take turns, since neither would see the other's unsent lines.
-    pub fn wait_for_turn(&self, source: &Source) -> Result<Option<File>> {
-        let name = fingerprint(&(self.destination(), source.formula.as_ref().map(|formula| &formula.label)));
-        let announce =
-            || self.note("Waiting for another import into this table, which may have some of the same lines.");
-        self.matcher(source, None).map(|_| record::wait_for_lock(self.home, &hex::encode(name), announce)).transpose()
-    }
-
     /// Whether a run makes a new plan in place of the record's. One that has ended does so to try its rejected lines again.
     pub async fn starts_over(&self, source: &Source, progress: &Progress) -> Result<bool> {
-        if progress.last_group == 0 {
-            return Ok(false);
+        if progress.last_group == 0 || source.is_statement() {
+            return Ok(source.is_statement() && progress.has_begun());
         }
-        // A new plan would take the lines of a split day for new ones once more.
-        let key = repeats::key_of_all(self.table, source)?.filter(|_| self.args.split_day != Some(Answer::New));
-        Ok(match (progress.ended_at(), &source.formula) {
-            (Some(_), _) if progress.rejected() == 0 || progress.settled_by_v1.up_to > 0 => false,
-            (Some(_), _) => (key.is_some() || progress.imported == 0) && !self.may_be_mended(source, progress).await?,
-            (None, Some(formula)) => key.is_some_and(|key| key.contains(&reader::column_at(formula.place))),
-            (None, None) => false,
+        let has_key = repeats::key_of_all(self.table, source)?.is_some();
+        // A mended line keeps an id that is made from a reference alone.
+        let is_safe = source.formula.as_ref().is_some_and(|formula| !formula.depends_on_values);
+        Ok(match progress.ended_at() {
+            Some(_) if progress.rejected() == 0 || progress.settled_by_v1.up_to > 0 => false,
+            Some(_) => is_safe || (has_key || progress.imported == 0) && !self.may_be_mended(source, progress).await?,
+            None => has_key && self.args.mapping.is_some() || self.is_compared(source, progress)?,
         })
     }
 
-    pub async fn start_over(&self, planning: Planning<'_>, progress: &mut Progress) -> Result<Plan> {
-        let Planning { source, remembered, sender, record } = planning;
-        let rejected = progress.ended_at().map(|_| progress.rejected());
-        let began = progress.planned_at;
-        let overtaken = match progress.signed() {
-            [] => Overtaken::default(),
-            _ => self.overtaken(source, &source.lines, progress).await?,
-        };
-        sender.settle_and_start_over(progress, &overtaken).await?;
-        let plan = self.plan(source, progress, remembered).await?.expect("the earlier plan was dropped");
-        if let Some(rejected) = rejected {
-            let missing = plan.lines.items().process_results(|lines| lines.filter(|line| line.row.is_ok()).count())?;
-            ensure!(
-                missing as u64 <= rejected && !self.has_lost_any(source, &plan.lines, began).await?,
-                "an earlier run imported this file but for {}, and some of its rows have since been deleted or changed. \
-                 Nothing was imported now. To import the file afresh, delete {}",
-                show::count(rejected, "rejected line"),
-                record.path().display()
-            );
+    /// Sends what is left of the file. The inner error is that of a plan which has begun.
+    pub async fn send(
+        &self,
+        source: &Source,
+        sender: &Sender<'_>,
+        (record, progress): (&Record, &mut Progress),
+        mut starts_over: bool,
+        mut before_sending: impl FnMut() -> Result<()>,
+    ) -> Result<Result<()>> {
+        let is_compared = self.is_compared(source, progress)?;
+        // Imports of one home take turns, so that they do not overtake each other.
+        let name = hex::encode(fingerprint(&(self.destination(), source.formula.as_ref().map(|it| &it.label))));
+        let announce =
+            || self.note("Waiting for another import into this table, which may have some of the same lines.");
+        let _turn = is_compared.then(|| record::wait_for_lock(self.home, &name, announce)).transpose()?;
+        let refusal = if progress.has_begun() { "nothing more was imported" } else { "nothing was imported" };
+        let (mut began, mut rejected) =
+            (progress.has_begun().then_some(progress.planned_at), progress.ended_at().map(|_| progress.rejected()));
+        let (is_new, mut needless_plans, mut last_held) = (began.is_none(), 0, None);
+        loop {
+            if starts_over {
+                sender.settle_and_start_over(progress, is_compared).await?;
+            }
+            if progress.last_group == 0 {
+                progress.planned_at = snapshot::present_height(self.light_client).await?;
+            }
+            let snapshot = self.snapshot_at(progress.planned_at);
+            let is_finished = rejected == Some(0) && source.is_statement();
+            let compared = match is_compared {
+                true => Some(self.compare(source, snapshot, began, is_finished).await.context(refusal)?),
+                false => None,
+            };
+            let lines = compared.as_ref().map_or(&source.lines, |compared| &compared.lines);
+            let plan = self
+                .plan(source, lines, snapshot, progress)
+                .await
+                .context(refusal)?
+                .with_context(|| other_plan(record))?;
+            if starts_over && !source.is_statement() && (rejected.is_some() || source.formula.is_none()) {
+                let missing =
+                    plan.lines.items().process_results(|lines| lines.filter(|line| line.row.is_ok()).count())?;
+                ensure!(
+                    rejected.is_none_or(|rejected| missing as u64 <= rejected)
+                        && !self.has_lost_any(source, &plan.lines, began).await?,
+                    "an earlier run imported this file{}, and some of its rows have since been deleted or changed. \
+                     Nothing was imported now. To import the file afresh, delete {}",
+                    rejected
+                        .map_or(" in part".into(), |count| format!(" but for {}", show::count(count, "rejected line"))),
+                    record.path().display()
+                );
+            }
+            let kept = plan.stored_lines + compared.as_ref().map_or(0, |compared| compared.findings.kept);
+            self.tell_held(source, kept, compared.as_ref());
+            let held_by_others = Some(i128::from(kept) - i128::from(progress.imported));
+            needless_plans = if std::mem::replace(&mut last_held, held_by_others) == held_by_others {
+                needless_plans + 1
+            } else {
+                0
+            };
+            let mut withdrawn = &[][..];
+            if let Some(Compared { period, findings, .. }) = &compared {
+                withdrawn = self.args.answers.replace.map_or(withdrawn, |_| &findings.missing);
+                if is_new && source.is_statement() && findings.added + withdrawn.len() as u64 > 0 {
+                    self.args.answers.check_control(source).context(refusal)?;
+                }
+                ensure!(
+                    needless_plans < 3 * NEEDLESS_PLANS_MAX,
+                    "others keep writing rows of these days; run this again later"
+                );
+                let is_guarded = needless_plans < NEEDLESS_PLANS_MAX || !withdrawn.is_empty();
+                sender.guard.replace(is_guarded.then(|| (period.contested(), Version::end_of(snapshot.height))));
+                // No such plan is ever made again, so the record keeps the height at which the import began.
+                progress.planned_at = *began.get_or_insert(snapshot.height);
+            }
+            before_sending()?;
+            sender.is_overtaken.set(false);
+            (starts_over, rejected) = (true, None);
+            if let Some(Compared { period, lines, .. }) = compared.as_ref().filter(|_| !withdrawn.is_empty()) {
+                let [withdrawn, added] = withdrawal::replace(sender, period, withdrawn, lines).await?;
+                self.note(&format!("{} withdrawn.", show::count(withdrawn, "row")));
+                progress.imported += added;
+                continue;
+            }
+            self.bar.reset();
+            self.bar.set_length(source.last_line);
+            self.bar.set_message("sending");
+            let sent = sender.send_all(plan.groups()?, progress, record).await;
+            if sent.is_err() || !sender.is_overtaken.get() {
+                let closings = compared.and_then(|compared| compared.closings).filter(|_| progress.bad == 0);
+                return Ok(sent.and_then(|()| closings.map_or(Ok(()), |closings| closings.store())));
+            }
         }
-        Ok(plan)
     }
 
-    /// Makes the first plan, or that of the record again.
-    pub async fn go_on(&self, planning: Planning<'_>, progress: &mut Progress) -> Result<(Plan, Overtaken)> {
-        let Planning { source, remembered, sender, record } = planning;
-        let plan = self.plan(source, progress, remembered).await?.with_context(|| other_plan(record))?;
-        let key = repeats::lookup_key(self.table, &source.filled_places);
-        let Some(key) = key.filter(|_| progress.last_group > 0 && self.args.mapping.is_some()) else {
-            return Ok((plan, Overtaken::default()));
-        };
-        let mut overtaken = self.overtaken(source, &plan.lines, progress).await?;
-        sender.settle(progress, &overtaken).await?;
-        if overtaken.count() > 0 {
-            // Which of some equal lines are still to be sent is known only once nothing is on its way.
-            overtaken = self.overtaken(source, &plan.lines, progress).await?;
+    pub fn tell_held(&self, source: &Source, kept: u64, compared: Option<&Compared>) {
+        match compared.filter(|_| source.is_statement()) {
+            Some(Compared { findings, .. }) => self.note(&findings.summary()),
+            None if kept > 0 => {
+                self.note(&format!("The table already holds {} of the file.", show::count(kept, "line")))
+            }
+            None => {}
         }
-        let waiting = HashSet::<_>::from_iter(progress.waiting_lines());
-        let is_unsent = |line: &Line| line.group > progress.last_group || waiting.contains(&line.number);
-        let snapshot = Snapshot::newest(self.light_client, self.table).await?;
-        overtaken.add(repeats::stored(snapshot, key, plan.lines.items().filter_ok(is_unsent)).await?);
-        let equal =
-            keyless::overtaken_lines(snapshot, source, &plan.lines, is_unsent, progress.planned_at, self.home).await?;
-        // Lines with keys show that the other import's file overlaps this one.
-        match (self.args.lookalikes, equal.iter().min()) {
-            (stated, _) if overtaken.count() > 0 || stated == Some(Answer::Same) => overtaken.add(equal),
-            (None, Some(&line)) => bail!("nothing more was imported: {}", keyless::question(line)),
-            _ => {}
+    }
+
+    /// Plans the `lines`, or makes again the plan of an earlier run. Returns `None` if that comes out differently.
+    pub async fn plan(
+        &self,
+        source: &Source,
+        lines: &Run<Line>,
+        snapshot: Snapshot<'_>,
+        progress: &mut Progress,
+    ) -> Result<Option<Plan>> {
+        let is_resumed = progress.last_group > 0;
+        // Without a mapping, stored lines are passed over only by a plan that tries rejected ones again.
+        let is_retry = !is_resumed && progress.imported > 0 && progress.settled_by_v1.up_to == 0;
+        for skips_stored in [is_retry || self.args.mapping.is_some(), true].into_iter().dedup() {
+            let plan = Plan::make(source, lines.clone(), self.id, snapshot, skips_stored, self.home).await?;
+            let hash = plan.hash(&source.filled_places)?;
+            if !is_resumed || progress.plan_hash == hash {
+                (progress.plan_hash, progress.keeps_order) = (hash, plan.keeps_order);
+                return Ok(Some(plan));
+            }
         }
-        if overtaken.count() > 0 {
-            self.note(&format!("Another import has meanwhile stored {}.", show::count(overtaken.count(), "line")));
-        }
-        Ok((plan, overtaken))
+        Ok(None)
+    }
+
+    /// Whether a version that looked lines up by their ids alone made the record's plan of these lines.
+    pub async fn is_planned(&self, source: &Source, progress: &Progress) -> Result<bool> {
+        let (snapshot, is_mapped) = (self.snapshot_at(progress.planned_at), self.args.mapping.is_some());
+        let plan = Plan::make(source, source.lines.clone(), self.id, snapshot, is_mapped, self.home).await?;
+        Ok(plan.hash(&source.filled_places)? == progress.plan_hash)
+    }
+
+    fn snapshot_at(&self, height: Height) -> Snapshot<'_> {
+        Snapshot { light_client: self.light_client, table: self.table, height }
     }
 
     /// Whether the table has gained rows from elsewhere since the record's plan, which may be its rejected lines, mended.
     async fn may_be_mended(&self, source: &Source, progress: &Progress) -> Result<bool> {
-        let snapshot = Snapshot::newest(self.light_client, self.table).await?;
-        let (meaningful, bounded) =
-            (source.compared_places.clone(), Vec::from_iter(reader::owners(self.table).map(reader::place)));
-        let search = Search::new(meaningful, bounded, Some(progress.planned_at));
-        let mut has_others = false;
-        Overlap::find(snapshot, &source.lines, search, self.home).await?.for_each(|_, equals| {
-            has_others |= equals.stored.len() as u64 > progress.imported.min(equals.lines.len() as u64);
-            Ok(())
-        })?;
+        let (snapshot, mut has_others) = (Snapshot::newest(self.light_client, self.table).await?, false);
+        let owners = Vec::from_iter(reader::owners(self.table).map(reader::place));
+        let visit = |rows, lines: Vec<Line>| has_others |= rows as u64 > progress.imported.min(lines.len() as u64);
+        self.count_equal_rows(source, snapshot, &owners, Some(progress.planned_at), visit).await?;
         Ok(has_others)
     }
 
     /// Whether a row with the key of one of the `lines` was written `after` that height, and then deleted or changed.
-    pub async fn has_lost_any(&self, source: &Source, lines: &Run<Line>, after: Height) -> Result<bool> {
-        let Some(key) = repeats::lookup_key(self.table, &source.filled_places) else { return Ok(false) };
-        let (snapshot, mut has_lost) = (Snapshot::newest(self.light_client, self.table).await?, false);
-        let keys = lines.items().filter_map_ok(|line| Some(values_in(key, &line.row.ok()?)));
-        for chunk in &keys.chunks(keys_per_query(key)) {
-            let sought = holding_any(key, chunk.collect::<Result<Vec<_>, _>>()?);
-            let visit = |_| {
-                has_lost = true;
-                Ok(())
-            };
-            snapshot.for_each_ended_row(Condition::And(vec![sought, written_after(after)]), visit).await?;
-        }
-        Ok(has_lost)
-    }
-
-    /// Those of the `lines` that others have stored under other keys since the record's plan was made.
-    async fn overtaken(&self, source: &Source, lines: &Run<Line>, progress: &Progress) -> Result<Overtaken> {
-        let Some(mut matcher) = self.matcher(source, self.args.leading_zeros) else { return Ok(Overtaken::default()) };
+    async fn has_lost_any(&self, source: &Source, lines: &Run<Line>, after: Option<Height>) -> Result<bool> {
+        let Some((key, after)) = repeats::lookup_key(self.table, &source.filled_places).zip(after) else {
+            return Ok(false);
+        };
         let snapshot = Snapshot::newest(self.light_client, self.table).await?;
-        let overlap = Overlap::find(snapshot, lines, matcher.search(Some(progress.planned_at)), self.home).await?;
-        Overtaken::find(&overlap, &mut matcher).context("nothing more was imported")
+        let keys = lines.items().filter_map_ok(|line| Some(values_in(key, &line.row.ok()?)));
+        for chunk in
+            &keys.filter_ok(|key| !key.contains(&troth_model::Value::Null)).chunks(snapshot::keys_per_query(key))
+        {
+            let versions = snapshot.versions_of(key, chunk.collect::<Result<Vec<_>, _>>()?.into_iter()).await?;
+            if versions.values().flatten().any(|version| version.until.is_some() && version.since > end_of(after)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -119,15 +119,6 @@ impl<T: BorshSerialize + BorshDeserialize + Ord> Sorter<T> {
         Ok(sorted)
     }
 
-    /// The items in order, in one run.
-    pub fn into_run(self, dir: &Path) -> io::Result<Run<T>> {
-        let (mut sorted, mut spool) = (self.finish()?, Spool::new(dir)?);
-        while let Some(item) = sorted.read()? {
-            spool.push(&item)?;
-        }
-        spool.end_run()
-    }
-
     fn write_run(&mut self) -> io::Result<()> {
         self.unsorted.sort_unstable();
         self.unsorted.drain(..).try_for_each(|item| self.spool.push(&item))?;
@@ -147,6 +138,14 @@ impl<T: BorshDeserialize + Ord> Sorted<T> {
     fn advance(&mut self, run: usize) -> io::Result<()> {
         self.heads.extend(self.runs[run].read()?.map(|item| Reverse((item, run))));
         Ok(())
+    }
+}
+
+impl<T: BorshDeserialize + Ord> Iterator for Sorted<T> {
+    type Item = io::Result<T>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read().transpose()
     }
 }
 

@@ -3,10 +3,12 @@
 //! It works in rounds: sign a number of batches, store them, send them side by side, and wait for every receipt. A run
 //! that finds a stored round sends the very same transactions again, so each applies once and tells how it ended.
 //! A [`Window`] keeps what is sent at once within what the link has shown that it can carry.
+//!
+//! A plan that rests on a comparison with the table is *guarded*: its transactions go one at a time, and each is aborted
+//! if anyone else has meanwhile written among the rows that were compared. So two homes cannot both add one line.
 
 use super::{
     groups::Groups,
-    overtaken::Overtaken,
     progress::{BadLine, Batch, Fate, Progress},
     record::Record,
     window::Window,
@@ -15,18 +17,23 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{TryStreamExt, future, stream::FuturesOrdered};
 use indicatif::ProgressBar;
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     io::{self, Write},
     time::Instant,
 };
-use troth_client::{Error, LightClient, Outcome};
-use troth_model::{Ending, Hash, Reason, SecretKey, SignedTransaction, Statement, TableId};
+use troth_client::{Error, LightClient, Outcome, TransactionBody};
+use troth_model::{
+    ColumnId, Comparison, Condition, Ending, Hash, Height, Range, Reads, Reason, SecretKey, SignedTransaction,
+    Statement, TableId, Version,
+};
 use troth_terminal::show;
 
 /// So many rounds in a row in which everything expired mean that the network is taking no writes.
 const IDLE_ROUNDS_MAX: u32 = 3;
 /// The validators execute one round while the receipts of the other come back and the next is signed and ordered.
 const ROUNDS_AT_ONCE: usize = 2;
+/// So many rejected lines before any has committed mean that the fault is not the lines'. Each costs the member some quota.
+const HOPELESS_LINES: u64 = 50;
 
 pub struct Sender<'a> {
     pub light_client: &'a LightClient,
@@ -35,25 +42,25 @@ pub struct Sender<'a> {
     pub table: TableId,
     pub bar: &'a ProgressBar,
     pub window: Window,
+    /// Selects the rows that the plan was compared with, and says up to which version they are known.
+    pub guard: RefCell<Option<(Condition, Version)>>,
+    /// A guard has aborted a transaction, so the plan must be made again.
+    pub is_overtaken: Cell<bool>,
+    /// Whether to go on although every line so far was rejected.
+    pub persists: bool,
 }
 
 impl Sender<'_> {
-    pub async fn send_all(
-        &self,
-        mut groups: Groups,
-        overtaken: &Overtaken,
-        progress: &mut Progress,
-        record: &Record,
-    ) -> Result<()> {
-        progress.revise_unsigned(|group| overtaken.remove_from(group));
+    /// Ends early if it is overtaken.
+    pub async fn send_all(&self, mut groups: Groups, progress: &mut Progress, record: &Record) -> Result<()> {
+        progress.is_serial = self.guard.borrow().is_some();
         let mut idle_rounds = 0;
         let mut on_their_way = FuturesOrdered::new();
         loop {
             while on_their_way.len() < ROUNDS_AT_ONCE {
                 while progress.wants_more()
-                    && let Some(mut group) = groups.read()?
+                    && let Some(group) = groups.read()?
                 {
-                    overtaken.remove_from(&mut group.readable);
                     progress.take(group).into_iter().try_for_each(|line| print(self.bar, line))?;
                 }
                 let next = if on_their_way.is_empty() { Progress::round } else { Progress::further_round };
@@ -63,7 +70,7 @@ impl Sender<'_> {
                 if round.is_empty() {
                     break;
                 }
-                on_their_way.push_back(async move { self.send(&round, &Overtaken::default()).await });
+                on_their_way.push_back(async move { self.send(&round, false).await });
             }
             let Some((mut fates, mut over_quota)) = on_their_way.try_next().await? else { return Ok(()) };
             // A batch that did not commit is sent again, and nothing after it may be on its way then.
@@ -82,29 +89,35 @@ impl Sender<'_> {
                 record.store(progress)?;
                 bail!("{reason}; run this again then to go on");
             }
+            if self.is_overtaken.get() {
+                return Ok(());
+            }
+            let rejected = progress.rejected();
+            if progress.imported == 0 && rejected >= HOPELESS_LINES && progress.ended_at().is_none() && !self.persists {
+                progress.abandon_plan();
+                record.store(progress)?;
+                bail!(
+                    "the servers have rejected all {rejected} lines so far, so nothing was imported and the rest was not \
+                     sent. Mend the cause and run this again, or give --skip-bad-lines to try every line"
+                );
+            }
             ensure!(idle_rounds < IDLE_ROUNDS_MAX, "the transactions keep expiring; run this again later to go on");
         }
     }
 
     /// Learns how the transactions of an earlier run ended, so that the table shows all that this run need not send.
-    pub async fn settle_and_start_over(&self, progress: &mut Progress, overtaken: &Overtaken) -> Result<()> {
+    pub async fn settle_and_start_over(&self, progress: &mut Progress, needs_guard: bool) -> Result<()> {
         let mut batches = progress.abandon_plan();
-        let (fates, _) = self.send(&self.sign(&mut batches).await?, overtaken).await?;
+        let (fates, _) = self.send(&self.sign(&mut batches).await?, needs_guard).await?;
         let committed = batches.iter().zip(fates).filter(|(_, fate)| matches!(fate, Fate::Committed(_)));
         progress.imported +=
             committed.flat_map(|(batch, _)| &batch.groups).map(|group| group.rows.len() as u64).sum::<u64>();
         Ok(())
     }
 
-    /// The same for a run that keeps its plan.
-    pub async fn settle(&self, progress: &mut Progress, overtaken: &Overtaken) -> Result<()> {
-        let (fates, _) = self.send(&self.sign(progress.signed()).await?, overtaken).await?;
-        Ok(progress.settle(fates).into_iter().try_for_each(|line| print(self.bar, line))?)
-    }
-
     /// Servers refuse what a revoked key has signed. It may have committed before that, or else it will expire.
-    async fn submit(&self, transaction: &SignedTransaction, overtaken: &Overtaken) -> Outcome {
-        if overtaken.count() > 0 {
+    async fn submit(&self, transaction: &SignedTransaction, needs_guard: bool) -> Outcome {
+        if needs_guard && transaction.transaction().reads.is_none() {
             return self.light_client.outcome(transaction.id()).await;
         }
         match self.light_client.submit(transaction).await {
@@ -122,7 +135,7 @@ impl Sender<'_> {
                 Some(bytes) => SignedTransaction::decode(self.network, bytes)?,
                 None => {
                     let rows = groups.iter().flat_map(|group| group.rows.iter().cloned()).collect();
-                    self.light_client.sign(&self.key, vec![Statement::Insert { table: self.table, rows }]).await?
+                    self.sign_guarded(vec![Statement::Insert { table: self.table, rows }]).await?
                 }
             };
             *signed = Some(transaction.bytes().to_vec());
@@ -131,18 +144,32 @@ impl Sender<'_> {
         Ok(round)
     }
 
+    pub async fn sign_guarded(&self, statements: Vec<Statement>) -> Result<SignedTransaction> {
+        // Reads name only a height, and others may have written after this import's last transaction in the same block.
+        let reads = self.guard.borrow().clone().map(|(rows, version)| {
+            let is_later = Condition::Compare(ColumnId::SINCE, Comparison::Greater, version.0.into());
+            let range = Range { table: self.table, condition: Condition::And(vec![rows, is_later]), last: None };
+            Reads { height: Height(version.height().0.saturating_sub(1)), ranges: vec![range] }
+        });
+        Ok(self.light_client.sign(&self.key, TransactionBody { reads, statements }).await?)
+    }
+
     /// Also returns the last rejection for being over the quota or beyond the key's scope, which is no fault of any line's.
     ///
-    /// If lines were `overtaken` after the round was signed, it is not sent again, but left to commit or to expire.
-    pub async fn send(
-        &self,
-        round: &[SignedTransaction],
-        overtaken: &Overtaken,
-    ) -> Result<(Vec<Fate>, Option<Reason>)> {
+    /// With `needs_guard`, a transaction that an earlier run signed without one is not sent again, but left to commit
+    /// or to expire.
+    pub async fn send(&self, round: &[SignedTransaction], needs_guard: bool) -> Result<(Vec<Fate>, Option<Reason>)> {
         let over_quota = Cell::new(None);
-        let fate = async |transaction: &SignedTransaction| match self.submit(transaction, overtaken).await {
+        let fate = async |transaction: &SignedTransaction| match self.submit(transaction, needs_guard).await {
             Outcome::Included { receipt, .. } => Ok(match receipt.ending {
-                Ending::Committed => Fate::Committed(receipt.version),
+                Ending::Committed => {
+                    self.guard.borrow_mut().iter_mut().for_each(|(_, known)| *known = receipt.version);
+                    Fate::Committed(receipt.version)
+                }
+                Ending::Aborted(_) => {
+                    self.is_overtaken.set(true);
+                    Fate::Expired
+                }
                 Ending::Rejected(
                     reason @ (Reason::OverQuota { .. }
                     | Reason::KeyOverQuota { .. }
@@ -155,7 +182,7 @@ impl Sender<'_> {
                     }
                     Fate::Expired
                 }
-                Ending::Aborted(why) | Ending::Rejected(why) => Fate::Rejected(receipt.version, why.to_string()),
+                Ending::Rejected(why) => Fate::Rejected(receipt.version, why.to_string()),
             }),
             Outcome::Expired(_) => Ok(Fate::Expired),
             Outcome::Unknown(error) => bail!("{error}; run this again to go on"),

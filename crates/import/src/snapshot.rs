@@ -2,7 +2,9 @@
 
 use crate::reader::place;
 use anyhow::{Context, Result, anyhow, bail};
-use std::io;
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+use std::{collections::HashMap, io};
 use troth_client::{LightClient, PagedQuery, Selected};
 use troth_model::{ColumnId, Comparison, Condition, Datum, Figure, Height, Measure, Scan, Table, Type, Value, Version};
 use troth_sql::{Command, Plan};
@@ -18,16 +20,11 @@ pub struct Snapshot<'a> {
 }
 
 /// A row, with the versions at which it was written and, if it has been, replaced or deleted.
+#[derive(Clone, BorshSerialize, BorshDeserialize, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RowVersion {
-    pub row: Vec<Value>,
-    pub since: i128,
     pub until: Option<i128>,
-}
-
-impl RowVersion {
-    pub fn overlaps(&self, other: &Self) -> bool {
-        self.until.is_none_or(|end| other.since < end) && other.until.is_none_or(|end| self.since < end)
-    }
+    pub since: i128,
+    pub row: Vec<Value>,
 }
 
 impl<'a> Snapshot<'a> {
@@ -76,55 +73,43 @@ impl<'a> Snapshot<'a> {
             .rows)
     }
 
-    /// Visits the rows that meet the condition, and holds only one page of them at a time.
-    pub async fn for_each_row(
+    /// Visits all the versions that had been written by then and meet the condition. It holds one page at a time.
+    pub async fn for_each_version(
         &self,
         condition: Condition,
-        visit: impl FnMut(Vec<Value>) -> io::Result<()>,
+        mut visit: impl FnMut(RowVersion) -> io::Result<()>,
     ) -> Result<()> {
-        self.visit(self.plan("*", &self.moment(), condition, "")?, visit).await
-    }
-
-    /// The same for the versions of rows that had been replaced or deleted by then.
-    pub async fn for_each_ended_row(
-        &self,
-        condition: Condition,
-        visit: impl FnMut(Vec<Value>) -> io::Result<()>,
-    ) -> Result<()> {
-        let has_ended =
-            Condition::Compare(ColumnId::UNTIL, Comparison::LessOrEqual, Version::end_of(self.height).0.into());
-        self.visit(self.plan("*", "ALL", Condition::And(vec![condition, has_ended]), "")?, visit).await
-    }
-
-    /// The same for all the versions that had been written by then.
-    pub async fn for_each_version(&self, condition: Condition, mut visit: impl FnMut(RowVersion)) -> Result<()> {
         let [since, until] = [ColumnId::SINCE, ColumnId::UNTIL].map(|id| quoted(&self.table.columns[id.index()].name));
         let by_then = |datum: &Datum| match *datum {
-            Datum::Integer(version) if version <= i128::from(Version::end_of(self.height).0) => Some(version),
+            Datum::Integer(version) if version <= end_of(self.height) => Some(version),
             _ => None,
         };
-        let plan = self.plan(&format!("{since}, {until}, *"), "ALL", condition, "")?;
-        self.visit_answer(plan, |row| {
-            if let Some(since) = by_then(&row[0]) {
-                visit(RowVersion { row: self.values(&row[2..])?, since, until: by_then(&row[1]) });
-            }
-            Ok(())
-        })
-        .await
-    }
-
-    async fn visit(&self, plan: Plan, mut visit: impl FnMut(Vec<Value>) -> io::Result<()>) -> Result<()> {
-        self.visit_answer(plan, |row| Ok(visit(self.values(row)?)?)).await
-    }
-
-    async fn visit_answer(&self, plan: Plan, mut visit: impl FnMut(&[Datum]) -> Result<()>) -> Result<()> {
-        let mut query = PagedQuery::new(plan);
+        let mut query = PagedQuery::new(self.plan(&format!("{since}, {until}, *"), "ALL", condition, "")?);
         while !query.is_complete() {
             for row in self.light_client.next_page(&mut query).await.context(CANNOT_LOOK_UP)?.rows {
-                visit(&row)?;
+                if let Some(since) = by_then(&row[0]) {
+                    visit(RowVersion { row: self.values(&row[2..])?, since, until: by_then(&row[1]) })?;
+                }
             }
         }
         Ok(())
+    }
+
+    /// The versions whose `columns` hold one of the `keys`, by those keys and with the present ones first.
+    pub async fn versions_of(
+        &self,
+        columns: &[ColumnId],
+        keys: impl Iterator<Item = Vec<Value>>,
+    ) -> Result<HashMap<Vec<Value>, Vec<RowVersion>>> {
+        let mut versions = Vec::new();
+        for chunk in Vec::from_iter(keys).chunks(keys_per_query(columns)) {
+            let visit = |version| {
+                versions.push(version);
+                Ok(())
+            };
+            self.for_each_version(holding_any(columns, chunk.to_vec()), visit).await?;
+        }
+        Ok(versions.into_iter().sorted().into_group_map_by(|version| values_in(columns, &version.row)))
     }
 
     /// A row of `SELECT *` as it is stored.
@@ -192,13 +177,9 @@ pub fn holding_any(columns: &[ColumnId], keys: impl IntoIterator<Item = Vec<Valu
     Condition::Or(keys.into_iter().map(|key| Condition::And(columns.iter().zip(key).map(holds).collect())).collect())
 }
 
-/// The same, but all rows if one query cannot name so many keys. Columns with no index are thus read only once.
-pub fn holding_any_if_few(columns: &[ColumnId], keys: impl ExactSizeIterator<Item = Vec<Value>>) -> Condition {
-    if keys.len() <= keys_per_query(columns) { holding_any(columns, keys) } else { Condition::TRUE }
-}
-
-pub fn ended_after(height: Height) -> Condition {
-    Condition::Compare(ColumnId::UNTIL, Comparison::Greater, Version::end_of(height).0.into())
+/// The last version that the state at this height can hold.
+pub fn end_of(height: Height) -> i128 {
+    Version::end_of(height).0.into()
 }
 
 pub fn written_after(height: Height) -> Condition {

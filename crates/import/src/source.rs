@@ -7,7 +7,8 @@ use super::{
     scratch::{Run, Spool},
 };
 use crate::reader::{
-    IdFormula, Mapping, Origin, Rows,
+    self, IdFormula, Mapping, Options, Origin, Rows,
+    balances::Figures,
     meaning::{self, Fingerprint, fingerprint},
 };
 use anyhow::{Context, Result, bail, ensure};
@@ -33,7 +34,7 @@ pub struct Input {
 
 pub struct Source {
     pub lines: Run<Line>,
-    /// Those that have values from merged cells, as they are without them.
+    /// Those that earlier releases read otherwise, as they did: with merged cells left empty, and with no zone.
     pub misread_lines: Run<Line>,
     pub last_line: u64,
     pub unreadable_lines: u64,
@@ -45,6 +46,11 @@ pub struct Source {
     pub compared_places: Vec<usize>,
     /// Those that have the mapping's own value in every row.
     pub constant_places: Vec<usize>,
+    pub money_places: Vec<usize>,
+    /// That of the time by which a line is of a day.
+    pub time_place: Option<usize>,
+    pub figures: Figures,
+    pub options: Options,
     /// If the mapping makes ids.
     pub formula: Option<IdFormula>,
     /// For each reference that several lines have, the occurrence of the last.
@@ -81,11 +87,6 @@ impl Line {
     /// The row of a line that could be read.
     pub fn sound(&self) -> &[Value] {
         self.row.as_deref().ok().expect("the line is sound")
-    }
-
-    /// For a sound line whose id was made from it.
-    pub fn made(&self) -> (&[Value], &Origin) {
-        self.row.as_deref().ok().zip(self.origin.as_ref()).expect("the line is sound, and its id is made")
     }
 
     /// What it adds to a transaction.
@@ -138,6 +139,20 @@ impl Input {
 }
 
 impl Source {
+    /// The formula of its ids, if they are made from the lines' values and so can be made again from the rows.
+    pub fn by_values(&self) -> Option<&IdFormula> {
+        self.formula.as_ref().filter(|formula| !formula.has_reference())
+    }
+
+    /// Whether its lines have days and no ids of their own.
+    pub fn is_statement(&self) -> bool {
+        self.by_values().is_some() && self.time_place.is_some()
+    }
+
+    pub fn day_of(&self, table: &Table, row: &[Value]) -> Option<i64> {
+        self.time_place.and_then(|place| reader::day_of(&row[place], &table.declared()[place].kind, &self.options))
+    }
+
     /// The scratch file is made in `dir`.
     pub fn read(input: &Input, table: &Table, mapping: &Mapping, dir: &Path, bar: &ProgressBar) -> Result<Self> {
         bar.set_length(input.file.metadata()?.len());
@@ -179,10 +194,12 @@ impl Source {
             let line = |row, origin| Line { group: number, number, stage: 0, row, origin };
             spool.push(&line(row, origin)).with_context(cannot_copy)?;
             if let Some(row) = rows.take_misread_row() {
-                misread.push(&line(Ok(row), None)).with_context(cannot_copy)?;
+                misread.push(&line(Ok(row), rows.origin().cloned())).with_context(cannot_copy)?;
             }
         };
-        rows.check_columns()?;
+        let figures = rows.check_columns()?;
+        let money_places = rows.money_places();
+        let time_place = rows.time_place.filter(|place| compared_places.contains(place));
         let last_line = rows.line();
         let notes = rows.notes();
         let (formula, sheets) = (rows.formula().cloned(), rows.sheets().to_vec());
@@ -199,6 +216,10 @@ impl Source {
             filled_places,
             compared_places,
             constant_places,
+            money_places,
+            time_place,
+            figures,
+            options: mapping.options.clone(),
             formula,
             shared_references,
             digest,

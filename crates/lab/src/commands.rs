@@ -15,6 +15,7 @@ use troth_cli::cluster;
 /// Troth's benchmark, demo, liars and fault injection.
 #[derive(Parser)]
 #[command(name = "troth-lab", bin_name = "troth", version)]
+#[allow(clippy::large_enum_variant, reason = "a process parses only one")]
 enum Command {
     /// Start 12 servers with sample data, and watch a phone prove an answer and catch liars
     Demo(demo::Args),

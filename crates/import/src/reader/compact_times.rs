@@ -13,6 +13,7 @@ const TELLING_DATES: usize = 2;
 const OUR_YEARS: Range<&str> = "1600000000".."2000000000";
 
 pub struct CompactTimes {
+    pub doubts_every_date: bool,
     /// Those that every number so far has fitted.
     forms: Vec<&'static str>,
     /// The first six digits of the numbers, until they are telling.
@@ -23,7 +24,7 @@ pub struct CompactTimes {
 
 impl Default for CompactTimes {
     fn default() -> Self {
-        Self { forms: FORMS.into(), dates: BTreeSet::new(), example: None }
+        Self { doubts_every_date: false, forms: FORMS.into(), dates: BTreeSet::new(), example: None }
     }
 }
 
@@ -36,7 +37,8 @@ impl CompactTimes {
         self.forms.retain(|form| fits(text, form));
         if self.example.is_none() {
             self.dates.insert(text[..6].into());
-            self.example = (!OUR_YEARS.contains(&text) || self.dates.len() == TELLING_DATES).then(|| text.into());
+            let is_telling = !OUR_YEARS.contains(&text) || self.dates.len() == TELLING_DATES;
+            self.example = (is_telling || self.doubts_every_date).then(|| text.into());
         }
     }
 

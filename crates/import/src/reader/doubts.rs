@@ -3,11 +3,12 @@
 use super::{
     Options,
     number::{Amount, Point, Sign, code_of},
-    time::seconds_of,
+    options::Dates,
+    time::{parse, seconds_of},
 };
 use anyhow::{Result, bail};
 use std::fmt;
-use troth_model::{Datum, time};
+use troth_model::{Datum, Type, time};
 
 /// The first value of each kind that the column has had.
 #[derive(Default)]
@@ -24,6 +25,8 @@ pub struct Doubts {
     surplus_of_plain_cells: i64,
     /// A time of day with no zone, and one with an offset from UTC.
     local_times: [Option<Example>; 2],
+    /// A date that exists only with its day and month swapped, and the order in which it does.
+    swapped: Option<(Example, &'static str)>,
     /// With what else it could be.
     odd_year: Option<(Example, &'static str)>,
 }
@@ -69,6 +72,19 @@ impl Doubts {
         self.local_times[usize::from(has_offset)].get_or_insert_with(|| Example { line, text: text.into() });
     }
 
+    pub fn has_local_time(&self) -> bool {
+        self.local_times[0].is_some()
+    }
+
+    /// For a text that is no value of its column.
+    pub fn see_unread(&mut self, line: u64, text: &str, kind: &Type, options: &Options) {
+        let (other, name) = if options.dates == Some(Dates::Dmy) { (Dates::Mdy, "mdy") } else { (Dates::Dmy, "dmy") };
+        let is_stated = kind.is_time() && matches!(options.dates, Some(Dates::Dmy | Dates::Mdy));
+        if is_stated && parse(text.trim(), kind, &Options { dates: Some(other), ..options.clone() }).is_ok() {
+            self.swapped.get_or_insert_with(|| (Example { line, text: text.into() }, name));
+        }
+    }
+
     pub fn see_time(&mut self, line: u64, text: &str, value: &Datum) {
         /// The mean length of a Gregorian year. The ranges below need not be exact to the day.
         const YEAR: i64 = 146_097 * time::DAY / 400;
@@ -88,6 +104,12 @@ impl Doubts {
 
     /// Call it after the last value. A file whose fields are separated by commas is taken to have decimal points.
     pub fn check(&self, options: &Options, is_comma_separated: bool) -> Result<()> {
+        if let Some((example, order)) = &self.swapped {
+            bail!(
+                "{example} is a date only with its day and month swapped, so every other date may be misread too; give \
+                 --dates {order} if the file has that order, or else mend that line"
+            );
+        }
         if let (Some(credit), Some(unsigned), None) = (&self.credit, &self.unsigned, options.cr) {
             bail!(
                 "{credit} may have the sign of {unsigned}, or the opposite one, as a refund among a card's charges \

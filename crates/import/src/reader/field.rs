@@ -8,7 +8,7 @@ use super::{
     mapping::{Rule, Text},
     number::{self, Amount, Numbers, Sign, absolute},
     options::{CreditSign, Dates},
-    record::{Form, Record, find_name},
+    record::{Form, Record, find_name, is_alike},
     time,
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -21,6 +21,8 @@ pub struct Field<'a> {
     pub column: &'a Column,
     /// The record's fields for the rule's `from`, and then for its `minus`.
     pub sources: Vec<usize>,
+    /// What the file calls those fields.
+    pub heading: String,
     /// Even a quoted blank is NULL, since only one row could have it as its key.
     pub takes_blank_for_null: bool,
     compact_times: CompactTimes,
@@ -56,6 +58,7 @@ impl<'a> Field<'a> {
             place,
             column,
             sources,
+            heading: String::new(),
             takes_blank_for_null: false,
             compact_times: CompactTimes::default(),
             doubts: Doubts::default(),
@@ -71,6 +74,41 @@ impl<'a> Field<'a> {
             are_debits_negative: None,
             has_bare_amount: false,
         })
+    }
+
+    /// A mapping can state its form of time once, so a single number that may be a date is reason enough to ask.
+    pub fn of_mapping(mut self) -> Self {
+        self.compact_times.doubts_every_date = true;
+        self
+    }
+
+    /// How an error names it: by the file's column, and by the table's if that has another name.
+    pub fn name(&self) -> String {
+        match self.is_constant() || is_alike(&self.heading, &self.column.name) {
+            true => format!("column {}", self.column.name),
+            false => format!("column {:?}, which fills {}", self.heading, self.column.name),
+        }
+    }
+
+    pub fn is_translated(&self) -> bool {
+        !self.translations.is_empty()
+    }
+
+    /// Whether it stores the numbers that it reads.
+    pub fn holds_amounts(&self) -> bool {
+        self.column.kind.is_number()
+            && !(self.is_constant() || self.is_translated())
+            && self.positive.is_none()
+            && self.negative.is_none()
+    }
+
+    pub fn has_decimals(&self) -> bool {
+        self.column.kind.scale() > 0 || self.rule.multiply.is_some_and(|factor| factor.unsigned_abs().get() > 1)
+    }
+
+    /// Whether some row has had a time of day with no zone.
+    pub fn has_local_time(&self) -> bool {
+        self.doubts.has_local_time()
     }
 
     pub fn is_constant(&self) -> bool {
@@ -99,11 +137,11 @@ impl<'a> Field<'a> {
 
     /// Whether it stores whole numbers, and the mapping does not say of what.
     pub fn lacks_unit(&self) -> bool {
-        self.numbers.lacks_unit() && self.translations.is_empty() && self.positive.is_none() && self.negative.is_none()
+        self.numbers.lacks_unit() && self.holds_amounts()
     }
 
     /// Whether it takes a time of day in the record for UTC, only because nothing says otherwise.
-    pub fn has_clock_without_zone(&self, record: &Record) -> bool {
+    fn has_clock_without_zone(&self, record: &Record) -> bool {
         time::is_instant(&self.column.kind)
             && self.options.time_zone.is_none()
             && matches!(self.text(record), Ok(Some(text)) if text.contains(':') && !time::has_offset(&text))
@@ -219,7 +257,8 @@ impl<'a> Field<'a> {
                      the format of a date, and check what it shows"
                 );
             }
-            parse(&text, kind, self.options)?
+            parse(&text, kind, self.options)
+                .inspect_err(|_| self.doubts.see_unread(record.line, &text, kind, self.options))?
         };
         Ok(Some(value))
     }

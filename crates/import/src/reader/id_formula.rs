@@ -2,13 +2,17 @@
 //!
 //! An id is a hash of the mapping's label, the owner, the line's reference or values, and how many equal lines came before
 //! it in the file. Tables and first states hold these ids, and earlier versions still make them, so the formula must not
-//! change. An import finds a line whose spelling or owner has changed by trying the other ids that it could have got.
+//! change. An id that is made from values can be made again from its row, which proves what account the row belongs to.
 
 use super::{Mapping, is_identifier, keys, layout::Layout, owners, place, spellings::Speller};
 use anyhow::{Result, ensure};
+use itertools::Itertools;
+use std::collections::HashSet;
 use troth_model::{Hash, Table, Type, Uuid, Value, wire};
 
 const OWNER_DIGITS_MAX: u8 = 4;
+/// Some of a series of equal lines may have been rejected, so ids are tried this far beyond those that can be counted.
+const SPARE_OCCURRENCES: usize = 8;
 
 #[derive(Clone)]
 pub struct IdFormula {
@@ -29,7 +33,6 @@ pub struct IdFormula {
 }
 
 /// The ids of some equal lines.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Series {
     pub contents: [u8; 32],
     owner: Option<i64>,
@@ -78,19 +81,32 @@ impl IdFormula {
         self.places.is_none()
     }
 
-    /// The id that a line gets today, if `occurrence` equal ones came before it.
-    pub fn id(&self, reference: &[String], row: &[Value], occurrence: u64) -> Value {
-        self.nth(&self.present_series(reference, row), occurrence)
+    /// Of the ids of these equal rows, those that were made from their values under this label. The series may have had
+    /// so many `more` lines.
+    pub fn own_ids(&self, rows: &[&[Value]], more: usize) -> HashSet<Value> {
+        let mut unproven = HashSet::<_>::from_iter(rows.iter().map(|row| row[self.place].clone()));
+        let (count, occurrences) = (unproven.len(), 0..(rows.len() + more + SPARE_OCCURRENCES) as u64);
+        let spellings = rows.iter().unique_by(|row| self.present_series(&[], row).contents);
+        let made = spellings
+            .flat_map(|row| self.series(&[], row))
+            .flat_map(|it| occurrences.clone().map(move |n| self.nth(&it, n)));
+        made.filter(|id| unproven.remove(id)).take(count).collect()
+    }
+
+    /// The id of the row that reverses this one. It tells an import's own reversals from those that staff have made.
+    pub fn reversal_id(&self, row: &[Value]) -> Value {
+        let contents = blake3::derive_key("troth reversal id 1", &wire::encode(&row[self.place]));
+        self.nth(&Series { contents, owner: self.owner.map(|place| row[place].cell().int().unwrap_or(0)) }, 0)
     }
 
     pub fn present_series(&self, reference: &[String], row: &[Value]) -> Series {
         self.series_under(self.owner, reference, row)
     }
 
-    /// One for each rule of ownership that the table may have had.
-    pub fn series(&self, reference: &[String], row: &[Value]) -> Vec<Series> {
-        let owners = self.possible_owners.iter().copied().map(Some).chain([None]);
-        owners.map(|owner| self.series_under(owner, reference, row)).collect()
+    /// One for each rule of ownership that the table may have had, starting with its present one.
+    pub fn series<'a>(&'a self, reference: &'a [String], row: &'a [Value]) -> impl Iterator<Item = Series> + 'a {
+        let others = self.possible_owners.iter().copied().map(Some).chain([None]).filter(|&it| it != self.owner);
+        [self.owner].into_iter().chain(others).map(|owner| self.series_under(owner, reference, row))
     }
 
     pub fn nth(&self, Series { contents, owner }: &Series, occurrence: u64) -> Value {

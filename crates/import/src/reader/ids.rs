@@ -21,10 +21,9 @@ pub struct Ids {
     pub joined: Joined,
     /// The fields that hold a line's reference.
     sources: Vec<usize>,
-    /// The fields that are not stored, each with its name.
-    unstored: Vec<(usize, Fingerprint)>,
+    /// The fields that are not stored.
+    unstored: Vec<usize>,
     occurrences: Counters,
-    count: u64,
 }
 
 /// What is known of a line with a made id, beyond its values.
@@ -33,19 +32,15 @@ pub struct Origin {
     pub reference: Vec<String>,
     /// How many earlier lines of the file have its reference, or its values if there is none.
     pub occurrence: u64,
-    /// If there is no reference, the name and the meaning of each cell that has digits and is not stored.
-    pub figures: Vec<(Fingerprint, Fingerprint)>,
 }
 
 impl Ids {
     pub fn new(formula: IdFormula, layout: &Layout, header: &Record, dir: &Path) -> Result<Self> {
         let sources = layout.id_sources.clone();
-        let name = |n| fingerprint(&meaning::tidy(&String::from_utf8_lossy(header.bytes(n))).to_lowercase());
-        let unstored: Vec<_> =
-            (0..header.len()).filter(|n| !layout.stores(*n) && !sources.contains(n)).map(|n| (n, name(n))).collect();
-        let joined = Joined::new(unstored.iter().map(|&(field, _)| field));
+        let unstored = Vec::from_iter((0..header.len()).filter(|n| !layout.stores(*n) && !sources.contains(n)));
+        let joined = Joined::new(unstored.iter().copied());
         let occurrences = Counters::new(dir, 1 << 16).context("cannot make a scratch file")?;
-        Ok(Self { formula, origin: Origin::default(), joined, sources, unstored, occurrences, count: 0 })
+        Ok(Self { formula, origin: Origin::default(), joined, sources, unstored, occurrences })
     }
 
     /// Refuses a record that has nothing to identify it. Its id would be that of any such line in another file.
@@ -70,7 +65,7 @@ impl Ids {
         }
         let reference = Vec::from_iter(self.sources.iter().map(|&n| meaning::tidy(&text(n))));
         let line = fingerprint(&(&reference, values));
-        let cells = Vec::from_iter(self.unstored.iter().map(|&(n, _)| meaning::of_cell(&text(n))));
+        let cells = Vec::from_iter(self.unstored.iter().map(|&n| meaning::of_cell(&text(n))));
         let is_repeat = self.occurrences.increment(line)? > 0;
         let is_exact = self.occurrences.increment(fingerprint(&(line, cells)))? > 0;
         // Within one export, such lines may be two equal items of an order.
@@ -105,15 +100,7 @@ impl Ids {
         let reference = Vec::from_iter(self.sources.iter().map(|&source| text(source).into_owned()));
         let series = self.formula.present_series(&reference, row);
         let occurrence = self.occurrences.increment(*series.contents.first_chunk().expect("a hash is longer"))?;
-        self.count += 1;
-        // A column that numbers the rows differs between any two exports.
-        let is_figure = |text: &str| {
-            text.contains(|character: char| character.is_ascii_digit())
-                && !text.parse().is_ok_and(|number: u64| (self.count - 1..=self.count).contains(&number))
-        };
-        let unstored = self.unstored.iter().filter(|(field, _)| reference.is_empty() && is_figure(&text(*field)));
-        let figures = unstored.map(|&(field, name)| (name, meaning::of_cell(&text(field)))).collect();
-        self.origin = Origin { reference, occurrence, figures };
+        self.origin = Origin { reference, occurrence };
         Ok(self.formula.nth(&series, occurrence))
     }
 }

@@ -20,6 +20,10 @@ pub struct Layout<'a> {
     pub fields: Vec<Field<'a>>,
     /// The fields from which an id is made, if the mapping names any.
     pub id_sources: Vec<usize>,
+    /// The field that `--balance` names.
+    pub balance_source: Option<usize>,
+    /// The places among the `fields` of those that hold money.
+    pub money_fields: Vec<usize>,
     pub unused_names: Vec<String>,
     only: Vec<Filter<'a>>,
     except: Vec<Filter<'a>>,
@@ -43,6 +47,8 @@ impl<'a> Layout<'a> {
         let mut layout = Self {
             fields: Vec::new(),
             id_sources: Vec::new(),
+            balance_source: mapping.options.balance.as_ref().map(|name| names.find(name)).transpose()?,
+            money_fields: Vec::new(),
             unused_names: Vec::new(),
             only: names.filters(&mapping.only)?,
             except: names.filters(&mapping.except)?,
@@ -93,8 +99,15 @@ impl<'a> Layout<'a> {
         let quotes_say_nothing = !mapping.options.verbatim && (header.has_quotes || !mapping.columns.is_empty());
         for field in &mut layout.fields {
             field.takes_blank_for_null = quotes_say_nothing && is_optional_key(field, table);
+            let heading = |&n: &usize| if names.0[n].is_empty() { format!("#{}", n + 1) } else { names.0[n].clone() };
+            field.heading = Vec::from_iter(field.sources.iter().map(heading)).join(" and ");
         }
-        header_signs::check(&names.0, &input.first_rows, &layout, table, mapping)?;
+        // Beside an amount with decimals or a factor, a plain whole number is a count or a code.
+        let is_amount = |field: &Field| field.holds_amounts() && !is_identifier(table, field.place);
+        let has_decimals = layout.fields.iter().any(|field| is_amount(field) && field.has_decimals());
+        let is_money = |&n: &usize| is_amount(&layout.fields[n]) && layout.fields[n].has_decimals() == has_decimals;
+        layout.money_fields = (0..layout.fields.len()).filter(is_money).collect();
+        header_signs::check_units(&layout, table, mapping)?;
         match unfilled.iter().find(|column| !column.nullable && column.default == Value::Null) {
             None => Ok(layout),
             Some(Column { name, .. }) => {
@@ -182,7 +195,7 @@ impl<'a> Layout<'a> {
     pub fn read(&mut self, record: &Record, row: &mut [Value]) -> Result<()> {
         let mut outcome = Ok(());
         for field in &mut self.fields {
-            let read = field.read(record).with_context(|| format!("column {}", field.column.name));
+            let read = field.read(record).with_context(|| field.name());
             outcome = outcome.and(read.map(|value| row[field.place] = value));
         }
         outcome
@@ -216,7 +229,7 @@ impl<'a> Layout<'a> {
             if rule.make_id.is_some() {
                 self.id_sources = sources;
             } else {
-                let field = Field::new(place, column, sources, rule, &mapping.options);
+                let field = Field::new(place, column, sources, rule, &mapping.options).map(Field::of_mapping);
                 self.fields.push(field.with_context(|| format!("the mapping's column {}", column.name))?);
             }
         }
@@ -245,7 +258,9 @@ impl<'a> Layout<'a> {
 
     fn consults(&self, source: usize) -> bool {
         let mut filters = self.only.iter().chain(&self.except).chain(&self.require);
-        self.id_sources.contains(&source) || filters.any(|filter| filter.field == source)
+        self.id_sources.contains(&source)
+            || self.balance_source == Some(source)
+            || filters.any(|filter| filter.field == source)
     }
 
     pub fn stores(&self, source: usize) -> bool {

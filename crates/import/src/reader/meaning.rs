@@ -34,44 +34,6 @@ pub fn of_text(text: &str) -> String {
     NUMBER.replace(&tidy(text), "$1$2$3").into()
 }
 
-/// The words of a text, without their case, their accents and the marks between them. Texts that share it may still differ.
-pub fn outline(text: &str) -> String {
-    let letters = text.nfkd().filter(|letter| !matches!(letter, '\u{300}'..='\u{36f}' | '\'' | '’'));
-    tidy(&String::from_iter(letters.map(|letter| if letter.is_ascii_punctuation() { ' ' } else { letter })))
-        .to_uppercase()
-}
-
-/// How sure it is that two texts are one key.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Likeness {
-    Different,
-    /// One is what a spreadsheet leaves of the other, as 7 is of 007. It never makes 01 of 001.
-    ButForZeros,
-    Same,
-}
-
-impl Likeness {
-    /// That of the least alike of these pairs.
-    fn of<T: AsRef<str>>(pairs: impl Iterator<Item = (T, T)>) -> Self {
-        let all = pairs.map(|(one, other)| match (tidy(one.as_ref()), tidy(other.as_ref())) {
-            (one, other) if one == other => Self::Same,
-            (one, other) if of_text(&one) == other || of_text(&other) == one => Self::ButForZeros,
-            _ => Self::Different,
-        });
-        all.min().unwrap_or(Self::Same)
-    }
-
-    /// For values that have one meaning, so that only their texts can differ.
-    pub fn of_values<'v>(pairs: impl Iterator<Item = (&'v Value, &'v Value)>) -> Self {
-        Self::of(pairs.filter_map(|pair| match pair {
-            (Value::Bytes(one), Value::Bytes(other)) => {
-                Some((String::from_utf8_lossy(one), String::from_utf8_lossy(other)))
-            }
-            _ => None,
-        }))
-    }
-}
-
 /// Of the values at these places, which are in rising order. Empty text means the same as NULL.
 pub fn of_row(table: &Table, places: &[usize], row: &[Value]) -> Fingerprint {
     of_values(table, places, row, of_text)

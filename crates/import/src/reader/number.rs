@@ -2,7 +2,7 @@
 
 use super::{
     options::{CreditSign, DecimalMark, Options},
-    record::{Form, Record},
+    record::{Form, Record, narrow},
 };
 use anyhow::{Result, anyhow, bail, ensure};
 use regex::Regex;
@@ -119,6 +119,7 @@ impl Numbers {
     }
 
     pub fn parse(&mut self, text: &str) -> Result<Amount> {
+        let text = &*narrow(text);
         if let Ok(whole) = text.parse::<i64>() {
             return Ok(Decimal::from(i128::from(whole)).into());
         }
@@ -185,6 +186,7 @@ impl Numbers {
 
     /// Refuses money in a column of whole numbers, unless the mapping states the unit.
     pub fn check_unit(&self, text: &str) -> Result<()> {
+        let text = &*narrow(text);
         if !self.lacks_unit() || text.parse::<i64>().is_ok() {
             return Ok(());
         }

@@ -7,13 +7,13 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 #[group(id = "reading")]
 pub struct Options {
     /// The order of day, month and year in dates that do not start with a full year
-    #[arg(long, value_enum, value_name = "ORDER", help_heading = HEADING)]
+    #[arg(long, value_enum, ignore_case = true, value_name = "ORDER", help_heading = HEADING)]
     pub dates: Option<Dates>,
     /// The zone of times that have no offset, such as Europe/London [default: UTC]
     #[arg(long, value_name = "ZONE", value_parser = time_zone, help_heading = HEADING)]
     pub time_zone: Option<TimeZone>,
     /// Which of its two instants a local time is, if the clocks of --time-zone repeat it [default: refuse it]
-    #[arg(long, value_enum, value_name = "WHICH", help_heading = HEADING)]
+    #[arg(long, value_enum, ignore_case = true, value_name = "WHICH", help_heading = HEADING)]
     pub repeated_hour: Option<RepeatedHour>,
     /// The first of the hundred years in which a year of two digits lies
     /// [default: 1969, but refuse one that is over five years ahead]
@@ -30,11 +30,11 @@ pub struct Options {
     #[arg(long, help_heading = HEADING)]
     pub unix_seconds: bool,
     /// What stands before the decimals of a number
-    #[arg(long, value_enum, value_name = "MARK", help_heading = HEADING)]
+    #[arg(long, value_enum, ignore_case = true, value_name = "MARK", help_heading = HEADING)]
     pub decimal: Option<DecimalMark>,
     /// The sign of an amount that is marked CR. One that is marked DR has the other
     /// [default: positive, but refuse it among amounts with no sign]
-    #[arg(long, value_enum, value_name = "SIGN", help_heading = HEADING)]
+    #[arg(long, value_enum, ignore_case = true, value_name = "SIGN", help_heading = HEADING)]
     pub cr: Option<CreditSign>,
     /// The currency of all the amounts, as the file writes it, if only some of them name it
     #[arg(long, value_name = "SIGN", help_heading = HEADING)]
@@ -55,12 +55,20 @@ pub struct Options {
     #[arg(long, value_name = "NAME", help_heading = HEADING)]
     pub skip_column: Vec<String>,
     /// What to do with a line that looks like a row of totals [default: refuse it]
-    #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
+    #[arg(long, value_enum, ignore_case = true, value_name = "ACTION", help_heading = HEADING)]
     pub totals: Option<Action>,
     /// What to do with a line that repeats an earlier one, with its reference or below a repeated header
     /// [default: refuse it, but skip an exact copy with a reference below a repeated header]
-    #[arg(long, value_enum, value_name = "ACTION", help_heading = HEADING)]
+    #[arg(long, value_enum, ignore_case = true, value_name = "ACTION", help_heading = HEADING)]
     pub repeats: Option<Action>,
+    /// The column that holds a running balance [default: in a statement, the only one with a name such as Balance]
+    #[arg(long, value_name = "NAME", help_heading = HEADING)]
+    pub balance: Option<String>,
+    // With this, a statement needs neither balances nor a total. It is off because nothing else shows a cut file or a
+    // misread amount. Turn it on for a source that has no such figure. See journal/2027-01-10-imports-reconcile.md.
+    /// Hold a statement to no balances and no total
+    #[arg(long, help_heading = HEADING)]
+    pub unchecked: bool,
     // With this, a file is read as PostgreSQL's COPY reads it. It is off because banks' and spreadsheets' files have titles,
     // totals and padding. Turn it on for a database's export. See journal/2027-01-08-importing-the-files-that-people-have.md.
     /// Take the first line as the header and every other as a row, keep the spaces around text, and read only plain numbers
@@ -136,6 +144,8 @@ impl Options {
             skip_column: [self.skip_column, saved.skip_column].concat(),
             totals: self.totals.or(saved.totals),
             repeats: self.repeats.or(saved.repeats),
+            balance: self.balance.or(saved.balance),
+            unchecked: self.unchecked || saved.unchecked,
             verbatim: self.verbatim || saved.verbatim,
         }
     }

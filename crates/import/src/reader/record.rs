@@ -2,7 +2,7 @@
 
 use super::number::Sign;
 use anyhow::{Result, bail};
-use std::{ops::Range, sync::Arc};
+use std::{borrow::Cow, ops::Range, sync::Arc};
 use unicode_normalization::UnicodeNormalization;
 
 pub const NOT_UTF_8: &str = "this is not UTF-8; name the file's encoding, as in --encoding windows-1252";
@@ -157,6 +157,12 @@ pub fn find_name<'a>(names: impl Iterator<Item = &'a String> + Clone, wanted: &s
         let mut alike = names.enumerate().filter(|(_, name)| is_alike(name, wanted));
         alike.next().filter(|_| alike.next().is_none()).map(|(place, _)| place)
     })
+}
+
+/// Writes the full-width digits and marks of East Asian texts in ASCII.
+pub fn narrow(text: &str) -> Cow<'_, str> {
+    let is_wide = |letter| matches!(letter, '\u{ff01}'..='\u{ff5e}' | '￠'..='￦');
+    if text.contains(is_wide) { text.nfkc().collect() } else { text.into() }
 }
 
 /// Makes `Amount GBP` of `AmountGBP`.

@@ -1,3 +1,4 @@
+mod balances;
 mod cashbooks;
 mod cells;
 mod lines;
@@ -34,7 +35,7 @@ fn read_with_notes(columns: &str, mapping: &str, file: impl AsRef<[u8]>) -> (Vec
             all.push(rows.row().map_or_else(|why| format!("!{why:#}"), show));
         }
         notes = rows.notes();
-        rows.check_columns()
+        rows.check_columns().map(drop)
     });
     all.extend(ended.err().map(|why| format!("!{why:#}")));
     (all, notes)
@@ -193,8 +194,9 @@ fn a_date_is_read_only_if_its_order_is_known() {
                  March 10-12 => !--dates mdy; Mar 4 1230 => !time of day; 4 Mar 2026 9:00-11:00 => !span of time";
     expect_values("DATE", "", cases);
     let cases = "03/04/2026 => 2026-04-03; 3.4.26 => 2026-04-03; 4-Mar-99 => 1999-03-04; 04032026 => 2026-03-04; \
-                 2026-03-04 => 2026-03-04; 03/25/2026 => !--dates right; 20120304 => !order; 4032026 => !may be a date";
+                 2026-03-04 => 2026-03-04; 31/02/2026 => !--dates right; 20120304 => !order; 4032026 => !may be a date";
     expect_values("DATE", "dates = 'dmy'", cases);
+    expect(read("v DATE PRIMARY KEY", "dates = 'dmy'", "v\n03/25/2026\n"), &["!--dates right", "!--dates mdy"]);
     expect_values("DATE", "dates = 'mdy'", "03/04/2026 => 2026-03-04; 4-Mar-26 => 2026-03-04");
     expect_values("DATE", "dates = 'ymd'", "20260304 => 2026-03-04; 26/03/04 => 2026-03-04; 04/03/2026 => !exist");
     expect_values("TIMESTAMPTZ", "dates = 'serial'", "46085,3854166667 => 2026-03-04T09:15:00Z");
@@ -253,7 +255,7 @@ fn a_faulty_mapping_is_refused_with_its_fault() {
     ] {
         expect(read(GIFTS, mapping, CLEAN), &[words]);
     }
-    let made = "columns = { id = { make-id = '' }, n = 'n' }";
+    let made = "columns = { id = { make-id = '' }, n = { from = 'n', multiply = 1 } }";
     expect(read("id INT PRIMARY KEY, n INT", made, "n\n1\n"), &["!collide"]);
     expect(read("id BIGINT, n INT PRIMARY KEY", made, "n\n1\n"), &["!UNIQUE"]);
 }

@@ -44,6 +44,7 @@ static DATE_AND_TIME: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 pub fn parse(text: &str, kind: &Type, options: &Options) -> Result<Value> {
+    let text = &*super::record::narrow(text);
     let number = Decimal::parse(&text.replace(',', "."));
     if let Ok(seconds) = text.parse::<i128>()
         && (options.unix_seconds || cannot_be_a_date(text))
@@ -78,6 +79,16 @@ pub fn is_serial(text: &str) -> bool {
 pub fn local_seconds(value: &Value, kind: &Type, options: &Options) -> Option<i64> {
     let seconds = seconds_of(&Datum::new(kind, value.cell()))?;
     Some(if is_instant(kind) { seconds + offset_at(seconds, options) } else { seconds })
+}
+
+/// The day of a stored time in the file's zone, counted from 1970.
+pub fn day_of(value: &Value, kind: &Type, options: &Options) -> Option<i64> {
+    Some(local_seconds(value, kind, options)?.div_euclid(time::DAY))
+}
+
+/// The first value of such a day, if the type has it.
+pub fn start_of_day(day: i64, kind: &Type, options: &Options) -> Option<Value> {
+    read_iso(time::format(day * time::DAY).split_once('T')?.0, kind, options).ok()?
 }
 
 pub fn seconds_of(time: &Datum) -> Option<i64> {

@@ -2,10 +2,11 @@
 
 use crate::{
     harness::Site,
-    import_mappings::expect_success,
+    import_mappings::{answer, expect_success},
     import_spellings::{import, map_id, site, site_of},
     import_whole::{bad_lines, count},
 };
+use serde_json::json;
 
 fn bank() -> Site {
     let site = site_of("id BIGINT PRIMARY KEY, day TIMESTAMPTZ");
@@ -20,23 +21,24 @@ fn gifts(days: u32, each_day: u32) -> String {
 }
 
 #[track_caller]
-fn expect_lookalikes(site: &Site, stored: &str, changed: &str) {
+fn expect_replacement(site: &Site, stored: &str, changed: &str) {
     expect_success(&import(site, stored, &[]), &[]);
-    import(site, changed, &[]).expect_complaint(&["looks like", "--lookalikes"]);
-    expect_success(&import(site, changed, &["--lookalikes", "same"]), &[]);
-    assert_eq!(count(site) as usize, stored.lines().count());
+    expect_success(&answer("--replace", |answer| import(site, changed, answer)), &[]);
+    let amount = |line: &str| line.rsplit(',').next().unwrap().parse::<i64>().unwrap();
+    let totals = json!([[changed.lines().count(), changed.lines().map(amount).sum::<i64>()]]);
+    assert_eq!(site.rows("SELECT count(*), sum(amount)::BIGINT FROM entries"), totals);
 }
 
 #[test]
 fn a_corrected_line_is_noticed_in_a_sheet_of_one_day() {
-    expect_lookalikes(&bank(), &gifts(1, 5), &gifts(1, 5).replace(",54", ",45"));
+    expect_replacement(&bank(), &gifts(1, 5), &gifts(1, 5).replace(",54", ",45"));
 }
 
 #[test]
 fn reworded_lines_are_noticed_on_the_first_and_last_days_and_beside_a_missing_one() {
     let (site, stored) = (bank(), gifts(6, 3));
     let changed = stored.replace("03/03/2026 06:00,,,Donor 7,57\n", "").replace("Donor", "FPI Donor");
-    expect_lookalikes(&site, &stored, &changed);
+    expect_replacement(&site, &stored, &changed);
 }
 
 /// Returns how many of the `lines` are stored twice, if they are read first in UTC and then in New York.
@@ -44,7 +46,8 @@ fn doubled_by_a_zone(lines: &str) -> usize {
     let site = bank();
     expect_success(&import(&site, lines, &[]), &[]);
     let next = format!("{lines}09/03/2026 12:00,,,Ana,5");
-    expect_success(&import(&site, &next, &["--time-zone", "America/New_York", "--lookalikes", "same"]), &[]);
+    let in_new_york = |answer: &[&str]| import(&site, &next, &[&["--time-zone", "America/New_York"], answer].concat());
+    expect_success(&answer("--replace", in_new_york), &[]);
     count(&site) as usize - next.lines().count()
 }
 
@@ -63,8 +66,7 @@ fn a_row_that_was_corrected_in_the_table_and_in_the_sheet_is_stored_once() {
     let (site, right) = (bank(), gifts(3, 2));
     expect_success(&import(&site, &right.replace("02/03/2026 01", "02/03/2025 01"), &[]), &[]);
     site.sql("UPDATE entries SET day = '2026-03-02 01:00' WHERE memo = 'Donor 2'").expect("committed");
-    import(&site, &right, &[]).expect_complaint(&["line 4 looks like", "--lookalikes"]);
-    expect_success(&import(&site, &right, &["--lookalikes", "same"]), &["0 rows imported"]);
+    expect_success(&import(&site, &right, &[]), &["Kept 6", "0 rows imported"]);
 }
 
 #[test]
@@ -73,8 +75,11 @@ fn a_corrected_line_with_an_empty_key_is_noticed() {
         let site = site("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE");
         map_id(&site, "id = 'Batch'");
         let stored = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40\n03/03/2026,T2,,Card,7";
-        expect_lookalikes(&site, stored, &stored.replace("Cash,40", corrected));
-        expect_success(&import(&site, &format!("{stored}\n02/03/2026,,,{corrected}"), &[]), &["1 row imported"]);
+        expect_replacement(&site, stored, &stored.replace("Cash,40", corrected));
+        expect_success(
+            &answer("--add", |answer| import(&site, &format!("{stored}\n02/03/2026,,,{corrected}"), answer)),
+            &["1 row imported"],
+        );
     }
 }
 
@@ -83,13 +88,11 @@ fn an_equal_line_of_an_interleaved_statement_is_not_passed_over() {
     let (site, fare) = (bank(), "14/03/2026,,,Bus,-3");
     expect_success(&import(&site, &format!("13/03/2026,,,Books,-5\n{fare}\n14/03/2026,,,Tea,-4"), &[]), &[]);
     let next = format!("13/03/2026,,,Hotel,-80\n{fare}\n17/03/2026,,,Food,-8");
-    import(&site, &next, &[]).expect_complaint(&["line 3", "--split-day"]);
-    expect_success(&import(&site, &next, &["--split-day", "new"]), &["3 rows imported"]);
-    expect_success(&import(&site, &next, &["--split-day", "new"]), &["by an earlier run"]);
+    expect_success(&answer("--add-all", |answer| import(&site, &next, answer)), &["3 rows imported"]);
+    expect_success(&import(&site, &next, &[]), &["by an earlier run"]);
 }
 
 #[test]
-#[should_panic(expected = "the payment is not tried again")]
 fn a_rejected_payment_is_tried_again_after_another_accounts_gift() {
     let site = site("id BIGINT PRIMARY KEY, fund BIGINT NOT NULL DEFAULT 1, FOR EACH (fund) CHECK (sum(amount) >= 0)");
     let import_as = |label: &str, line: &str| {
@@ -103,10 +106,15 @@ fn a_rejected_payment_is_tried_again_after_another_accounts_gift() {
 }
 
 #[test]
-#[should_panic(expected = "a line is stored twice")]
 fn a_short_overlap_is_noticed_although_it_is_reworded() {
     let (site, lines) = (bank(), "01/03/2026 09:00,,,Gift Ana,5\n02/03/2026 09:00,,,Gift Bo,7");
-    expect_success(&import(&site, lines, &[]), &["2 rows imported"]);
-    import(&site, &lines.replace("Gift", "Credit"), &["--lookalikes", "same"]);
-    assert_eq!(count(&site), 2, "a line is stored twice");
+    expect_replacement(&site, lines, &lines.replace("Gift", "Credit"));
+}
+
+#[test]
+fn a_line_with_an_empty_key_is_noticed_on_another_day() {
+    let site = site("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE");
+    map_id(&site, "id = 'Batch'");
+    let stored = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40\n03/03/2026,T2,,Card,7";
+    expect_replacement(&site, stored, &stored.replace("02/03", "09/03"));
 }

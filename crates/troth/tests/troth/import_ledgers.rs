@@ -1,10 +1,11 @@
 //! Random ledgers, split into overlapping exports that are spelt and saved in different ways.
 //!
-//! The exports are imported in any order, with kills, new homes and new keys. None is ambiguous, since each has whole days.
-//! So none may be refused, and the table must then equal the ledger.
+//! The exports are imported in any order, with kills, new homes and new keys. Each has whole days, so none may lack a
+//! stored row, and the table must then equal the ledger.
 
 use crate::{
     harness::Site,
+    import_mappings::add_if_asked,
     import_overlaps::{forget_imports, site},
     import_records::{grant, signed_by},
 };
@@ -41,6 +42,7 @@ fn the_table_equals_the_ledger_however_it_was_exported() {
             |_| (rng.random_range(1..=DAYS), rng.random_range(0..PLAIN_NAMES), *[25, 25, 10, -25].choose(rng).unwrap());
         let mut ledger: Vec<Entry> = (0..150).map(entry).collect();
         ledger.sort();
+        site.write("values", site.read("values").replace("unchecked = true", ""));
         let exports = export(&site, &ledger, rng);
         expect_ledger(&site, &ledger, exports, seed, rng, |_| {});
     }
@@ -59,7 +61,10 @@ fn the_table_equals_the_ledger_after_a_spreadsheet_has_saved_its_exports() {
         let columns = "fund BIGINT, day DATE, memo TEXT, amount NUMERIC(9, 2)";
         site.write("schema.sql", format!("CREATE TABLE entries ({columns}, {key})"));
         let columns = "day = 'Date'\nmemo = 'Details'\namount = 'Value'";
-        site.write("mapping", format!("cr = 'positive'\nexcept.Value = 1\n[columns]\n{columns}\n{rules}"));
+        site.write(
+            "mapping",
+            format!("unchecked = true\ncr = 'positive'\nexcept.Value = 1\n[columns]\n{columns}\n{rules}"),
+        );
         site.up(&["--servers", "1", "--schema", "schema.sql"]);
         let entry = |n| (n % DAYS + 1, rng.random_range(0..NAMES.len()), *[25, 25, 1000, -25].choose(rng).unwrap());
         let mut ledger: Vec<Entry> = (0..150).map(entry).collect();
@@ -137,7 +142,7 @@ fn expect_ledger(
             import.kill().unwrap();
             import.wait().unwrap();
         }
-        let output = site.run(&second);
+        let output = add_if_asked(|answer| site.run(&[&second, answer].concat()));
         assert_eq!(output.code, 0, "seed {seed}, {file}: {}{}", output.stdout, output.stderr);
         after_each(rng);
         if rng.random_bool(0.3) {

@@ -33,6 +33,29 @@ pub fn expect_success(output: &Output, words: &[&str]) {
     assert!(output.code == 0 && says_all, "{}{}", output.stdout, output.stderr);
 }
 
+/// The name of the plan that the question offers with this option.
+pub fn plan_for<'a>(output: &'a Output, option: &str) -> Option<&'a str> {
+    output.stderr.lines().find_map(|line| line.trim().strip_prefix(&format!("{option} "))?.split(' ').next())
+}
+
+/// Expects the import to ask, and runs it again with this answer.
+#[track_caller]
+pub fn answer(option: &str, import: impl Fn(&[&str]) -> Output) -> Output {
+    let asked = import(&[]);
+    asked.expect_complaint(&[&format!("  {option} ")]);
+    import(&[option, plan_for(&asked, option).unwrap()])
+}
+
+/// For exports that come in any order. A gap between them, or an overlap of one day, may be asked about, but the
+/// plan may lack no stored row.
+#[track_caller]
+pub fn add_if_asked(import: impl Fn(&[&str]) -> Output) -> Output {
+    let output = import(&[]);
+    let Some(plan) = plan_for(&output, "--add") else { return output };
+    output.expect_complaint(&["missing 0."]);
+    import(&["--add", plan])
+}
+
 #[test]
 fn a_dry_run_shows_rows_and_totals_and_sends_nothing() {
     let site = site(&[]);
@@ -41,22 +64,26 @@ fn a_dry_run_shows_rows_and_totals_and_sends_nothing() {
     expect_success(&output, &["4 rows would be sent", "not stored: Balance"]);
     let (rows, totals) = output.stdout.rsplit_once('┌').unwrap();
     assert_eq!(rows.matches("donation │   2500 │ 2026-03-04T00:00:00Z").count(), 2, "{rows}");
-    assert!(totals.contains("205000") && include_str!("../../../../docs/importing.md").contains(totals), "{totals}");
+    assert!(totals.contains("205000") && totals.contains("125050"), "{totals}");
     assert_eq!(site.rows("SELECT count(*) FROM troth_receipts"), json!([[0]]));
 }
 
-/// The statement has two equal gifts. The later one, which is saved in another way, has a third.
+/// The statement has two equal gifts. The later one, which is saved in another way, has a third on its last day.
 #[test]
 fn overlapping_exports_add_only_their_new_lines() {
     let site = site(&["--load", "entries=statement.csv", "--mapping", "entries=bank.toml"]);
     assert_eq!(site.rows(TOTALS), json!([["donation", 3, 205_000], ["payment", 1, 125_050]]));
-    expect_success(&site.run(&mapped("statement.csv", "bank.toml")), &["holds 4 lines", "0 rows imported"]);
+    expect_success(&site.run(&mapped("statement.csv", "bank.toml")), &["Kept 4", "0 rows imported"]);
 
-    let gift = "4/3/26\t25\tGift by card\r\n";
-    let later = format!("\u{feff}DATE\tVALUE\tDETAILS\r\n1/4/26\t-0.29\tFee\r\n{}", gift.repeat(3));
+    let lines =
+        "1/4/26\t-0.29\tFee\r\n12/3/26\t25\tGift by card\r\n12/3/26\t-1250.5\tWater pumps\r\n9/3/26\t2000\tLegacy\r\n";
+    let later = format!("\u{feff}DATE\tVALUE\tDETAILS\r\n{lines}");
     site.write("later.csv", Vec::from_iter(later.encode_utf16().flat_map(u16::to_le_bytes)));
-    let piped = Output::of(site.troth(&mapped("-", "bank.toml")).stdin(File::open(site.path("later.csv")).unwrap()));
-    expect_success(&piped, &["holds 2 lines", "2 rows imported"]);
+    let piped = Output::of(
+        site.troth(&[mapped("-", "bank.toml"), vec!["--total", "774.21"]].concat())
+            .stdin(File::open(site.path("later.csv")).unwrap()),
+    );
+    expect_success(&piped, &["Kept 2", "2 rows imported"]);
     expect_success(&site.run(&mapped("later.csv", "bank.toml")), &["none by this one"]);
     assert_eq!(site.rows(TOTALS), json!([["donation", 4, 207_500], ["payment", 2, 125_079]]));
     assert_eq!(site.rows("SELECT count(*) FROM troth_receipts"), json!([[1]]));
@@ -67,7 +94,7 @@ fn two_mappings_take_gifts_and_fees_from_one_file_and_a_changed_line_is_named() 
     let site = site(&[]);
     let mapping = |label: &str, kind: &str, column: &str| {
         let rules = format!(
-            "[columns]\nid = {{ make-id = '{label}', from = 'id' }}\ncharity.value = 1\nfund.value = 1\n\
+            "time-zone = 'UTC'\n[columns]\nid = {{ make-id = '{label}', from = 'id' }}\ncharity.value = 1\nfund.value = 1\n\
              kind.value = '{kind}'\namount = {{ from = '{column}', multiply = 100 }}\nat = 'Created'"
         );
         site.write(label, rules);

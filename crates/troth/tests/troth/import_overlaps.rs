@@ -4,7 +4,7 @@ use crate::{
     governance::pass,
     harness::{Output, Site, until},
     import::args,
-    import_mappings::{expect_success, mapped},
+    import_mappings::{add_if_asked, answer, expect_success, mapped},
     mirrors::{status, url},
     relay::relay,
 };
@@ -19,7 +19,7 @@ pub fn site(rules: &str) -> Site {
     let mut site = Site::new();
     site.write("schema.sql", format!("CREATE TABLE entries ({COLUMNS} {rules})"));
     let others = "charity.value = 1\nday = 'Date'\nmemo = 'Details'\namount = 'Value'";
-    site.write("values", format!("[columns]\nid.make-id = 'bank'\n{others}"));
+    site.write("values", format!("unchecked = true\n[columns]\nid.make-id = 'bank'\n{others}"));
     site.write("references", format!("[columns]\nid = {{ make-id = 'card', from = 'Other' }}\n{others}"));
     site.up(&["--servers", "1", "--schema", "schema.sql"]);
     site
@@ -51,21 +51,23 @@ fn a_line_is_found_however_either_file_spelt_it() {
     let spellings = ["\"Zoë Day   \"", "Zoë Day", "Zoe\u{308} Day", "Zoë\u{a0}Day", "\" Zoë  Day\""];
     for (earlier, name) in spellings.iter().enumerate() {
         // Each export has one more of these equal gifts.
-        let output = import(&site, "values", &vec![&*format!("4,{name},25,"); earlier + 1], &[]);
-        expect_success(&output, &["1 row imported"]);
+        let gift = format!("4,{name},25,");
+        let output = import(&site, "values", &[vec!["3,Fee,0,"], vec![&gift; earlier + 1]].concat(), &[]);
+        expect_success(&output, &[if earlier == 0 { "2 rows imported" } else { "1 row imported" }]);
     }
     for name in ["00123", "123"] {
-        expect_success(&import(&site, "values", &[&format!("5,{name},1,")], &[]), &[]);
+        expect_success(&import(&site, "values", &[&format!("5,{name},1,"), "6,Fee,0,"], &[]), &[]);
     }
-    assert_eq!(totals(&site), json!([6, 126]));
+    assert_eq!(totals(&site), json!([8, 126]));
 
     // Another account's equal line is another gift.
     site.write("savings", site.read("values").replace("bank", "savings"));
-    expect_success(&import(&site, "savings", &["5,123,1,"], &[]), &["1 row imported"]);
+    import(&site, "savings", &["5,123,1,"], &[]).expect_complaint(&["line 2", "--account new"]);
+    expect_success(&import(&site, "savings", &["5,123,1,"], &["--account", "new"]), &["1 row imported"]);
     expect_success(&import(&site, "references", &["6,\"Gift  \",7,0042"], &[]), &["1 row imported"]);
     expect_success(
-        &import(&site, "references", &["6,Gift,7,42", "6,Gift,7,43"], &["--leading-zeros", "same"]),
-        &["1 row imported", "zeros: 1 line, starting with line 2"],
+        &import(&site, "references", &["6,Gift,7,42", "6,Gift,7,43"], &["--equal-rows", "same"]),
+        &["1 row imported", "holds 1 line"],
     );
 }
 
@@ -79,7 +81,7 @@ fn a_line_is_found_however_either_file_spelt_its_own_key() {
     // A file that has both spellings means two keys.
     expect_success(
         &import(&site, "own", &["1,,25,ch_1", "1,,25,007", "1,,25,7"], &[]),
-        &["1 row imported", "with line 2"],
+        &["1 row imported", "holds 2 lines"],
     );
     assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([["007"], ["7"], ["ch_1  "]]));
     expect_zeros_to_tell_keys_apart(&site, "own");
@@ -89,19 +91,22 @@ fn a_line_is_found_however_either_file_spelt_its_own_key() {
 fn references_that_differ_in_their_zeros_are_not_taken_for_one_unasked() {
     let site = site("");
     expect_zeros_to_tell_keys_apart(&site, "references");
-    for line in ["5,01,1,", "5,001,1,"] {
-        expect_success(&import(&site, "values", &[line], &[]), &["1 row imported"]);
-    }
+    expect_success(&import(&site, "values", &["5,01,1,"], &[]), &["1 row imported"]);
+    expect_success(
+        &answer("--add-all", |answer| import(&site, "values", &["5,001,1.0,", "6,Fee,-1,"], answer)),
+        &["2 rows imported"],
+    );
 }
 
 fn expect_zeros_to_tell_keys_apart(site: &Site, mapping: &str) {
     let import = |key: &str, options: &[&str]| import(site, mapping, &[&format!("1,Gift,9,{key}")], options);
-    for key in ["01", "001", "2"] {
-        expect_success(&import(key, &[]), &["1 row imported"]);
-    }
-    for (key, answer, result) in [("1", "same", "0 rows imported"), ("02", "new", "1 row imported")] {
-        import(key, &[]).expect_complaint(&["line 2", "--leading-zeros"]);
-        expect_success(&import(key, &["--leading-zeros", answer]), &[result]);
+    expect_success(&import("01", &[]), &["1 row imported"]);
+    expect_success(&import("2", &["--equal-rows", "new"]), &["1 row imported"]);
+    for (key, answer, result) in
+        [("001", "new", "1 row imported"), ("1", "same", "0 rows imported"), ("02", "new", "1 row imported")]
+    {
+        import(key, &[]).expect_complaint(&["line 2", "--equal-rows"]);
+        expect_success(&import(key, &["--equal-rows", answer]), &[result]);
     }
 }
 
@@ -112,7 +117,9 @@ fn a_line_is_found_after_the_table_has_gained_or_lost_its_owner() {
     let changes = ["ADD CONSTRAINT owned OWNED BY (charity)", "DROP CONSTRAINT owned"];
     for count in 1..=3 {
         for mapping in ["values", "references"] {
-            expect_success(&import(&site, mapping, &lines[..count], &[]), &["1 row imported"]);
+            let apart = ["--account", "new", "--equal-rows", "new"];
+            let output = add_if_asked(|answer| import(&site, mapping, &lines[..count], &[&apart, answer].concat()));
+            expect_success(&output, &["1 row imported"]);
             expect_success(&import(&site, mapping, &lines[..1], &[]), &["none by this one"]);
         }
         changes.get(count - 1).inspect(|change| pass(&site, &format!("ALTER TABLE entries {change}")));
@@ -139,23 +146,25 @@ fn a_reference_that_is_twice_in_a_file_stores_no_gift_twice() {
 fn an_equal_gift_in_the_rest_of_a_day_is_not_passed_over() {
     let site = site(", OWNED BY (charity)");
     // The running balance tells, on the computer that imported the morning's export.
-    expect_success(&import(&site, "values", &["1,Gift,25,25.00"], &[]), &[]);
-    import(&site, "values", &["1,Gift,25,50.00"], &["--dry-run"]).expect_complaint(&["line 2", "--split-day new"]);
-    import(&site, "values", &["1,Gift,25,50.00"], &[]).expect_complaint(&["line 2", "--split-day new"]);
+    site.write("balances", site.read("values").replace("unchecked = true", "balance = 'Other'"));
+    expect_success(&import(&site, "balances", &["1,Gift,25,25.00"], &[]), &[]);
     for _finished_or_not in 0..2 {
-        expect_success(&import(&site, "values", &["1,Gift,25,50.00"], &["--split-day", "new"]), &["1 row imported"]);
+        expect_success(&import(&site, "balances", &["1,Gift,25,50.00"], &[]), &["1 row imported"]);
     }
     let newest_first = ["2,Gift,25,100", "1,Gift,25,75", "1,Gift,25,50", "1,Gift,25,25"];
-    expect_success(&import(&site, "values", &newest_first, &[]), &["2 rows imported"]);
+    expect_success(&import(&site, "balances", &newest_first, &[]), &["2 rows imported"]);
     assert_eq!(totals(&site), json!([4, 100]));
 
     // On any computer, the table tells that the evening's export lacks a part of its first day.
     expect_success(&import(&site, "values", &["4,Fee,-1,", "5,Legacy,900,", "5,Gift,25,"], &[]), &[]);
     forget_imports(&site);
     let evening = ["5,Gift,25,", "6,Fee,-2,"];
-    import(&site, "values", &evening, &[]).expect_complaint(&["line 2", "lacks other rows of that day"]);
-    expect_success(&import(&site, "values", &evening, &["--split-day", "same"]), &["1 row imported"]);
-    expect_success(&import(&site, "values", &["5,Gift,25,", "6,Fee,-2,", "7,Fee,-3,"], &[]), &["1 row imported"]);
+    import(&site, "values", &evening, &[]).expect_complaint(&["lacks 1 stored row", "--add-all"]);
+    expect_success(&answer("--add", |answer| import(&site, "values", &evening, answer)), &["1 row imported"]);
+    expect_success(
+        &import(&site, "values", &["5,Legacy,900,", "5,Gift,25,", "6,Fee,-2,", "7,Fee,-3,"], &[]),
+        &["1 row imported"],
+    );
     assert_eq!(totals(&site), json!([9, 1019]));
 }
 
@@ -168,18 +177,17 @@ fn a_whole_day_may_overlap_although_a_column_that_is_not_stored_has_changed() {
         ["2,Gift,25,2026-03-09", "3,Ana,5,2026-03-09", "3,Bo,6,2026-03-09"],
         ["3,Ana,5,105", "3,Bo,6,111", "4,Cy,9,120"],
     ] {
-        expect_success(&import(&site, "values", &lines, &[]), &[]);
+        expect_success(&add_if_asked(|answer| import(&site, "values", &lines, answer)), &[]);
     }
     assert_eq!(totals(&site), json!([6, 51]));
 }
 
 #[test]
-#[should_panic(expected = "nothing tells the second gift from the first")]
 fn an_equal_gift_is_stored_even_if_nothing_shows_that_its_day_was_split() {
     let site = site("");
     expect_success(&import(&site, "values", &["1,Fee,-1,", "2,Gift,25,"], &[]), &[]);
-    expect_success(&import(&site, "values", &["2,Gift,25,", "3,Fee,-1,"], &[]), &["Line 2 is taken for an equal row"]);
-    assert_eq!(totals(&site), json!([4, 48]), "nothing tells the second gift from the first");
+    expect_success(&answer("--add-all", |answer| import(&site, "values", &["2,Gift,25,", "3,Fee,-1,"], answer)), &[]);
+    assert_eq!(totals(&site), json!([4, 48]));
 }
 
 /// The mirror gets no more blocks from before the rows are deleted.

@@ -33,7 +33,7 @@ pub fn site_of(columns: &str) -> Site {
 pub fn map_id(site: &Site, rule: &str) {
     site.write(
         "mapping",
-        format!("dates = 'dmy'\n[columns]\nday = 'Date'\nmemo = 'Details'\namount = 'Value'\n{rule}"),
+        format!("dates = 'dmy'\ntime-zone = 'UTC'\nunchecked = true\n[columns]\nday = 'Date'\nmemo = 'Details'\namount = 'Value'\n{rule}"),
     );
 }
 
@@ -57,8 +57,8 @@ fn a_reference_is_found_however_each_of_its_cells_is_written() {
     let both_orders = cases.into_iter().flat_map(|(from, one, other)| [(from, one, other), (from, other, one)]);
     for (label, (from, first, second)) in both_orders.enumerate() {
         map_id(&site, &format!("id = {{ make-id = '{label}', from = {from} }}"));
-        expect_success(&import(&site, first, &[]), &["1 row imported"]);
-        expect_success(&import(&site, second, &["--leading-zeros", "same"]), &[]);
+        expect_success(&import(&site, first, &["--equal-rows", "new"]), &["1 row imported"]);
+        expect_success(&import(&site, second, &["--equal-rows", "same"]), &[]);
         assert_eq!(count(&site), label as u64 + 1, "{first} and then {second}");
     }
 }
@@ -72,22 +72,26 @@ fn references_that_only_look_alike_are_all_stored() {
     );
     expect_success(&import(&site, "2026-03-04,,1,,25\n2026-01-11,,A 1,,25", &[]), &["2 rows imported"]);
     let others = "2026-04-03,,1,,25\n2026-03-04,,10,,25\n2026-11-01,,A 1,,25\n2026-01-11,,A1,,25";
-    expect_success(&import(&site, others, &[]), &["4 rows imported", "other references or labels: 2 lines"]);
+    import(&site, others, &[]).expect_complaint(&["equal 2 lines", "--equal-rows new"]);
+    expect_success(&import(&site, others, &["--equal-rows", "new"]), &["4 rows imported"]);
     map_id(&site, BY_REFERENCE);
     expect_success(&import(&site, "04/03/2026,1-2-10,,Seat,5", &[]), &[]);
-    import(&site, "04/03/2026,1.2.10,,Seat,5", &[]).expect_complaint(&["--leading-zeros new"]);
+    import(&site, "04/03/2026,1.2.10,,Seat,5", &[]).expect_complaint(&["--equal-rows new"]);
 }
 
 #[test]
-fn a_line_whose_row_or_amount_was_corrected_is_rejected_in_any_spelling() {
+fn a_line_whose_row_or_amount_was_corrected_is_not_stored_again_in_any_spelling() {
     for rule in [BY_VALUES, BY_REFERENCE, BY_TEXT] {
         let site = site("id TEXT PRIMARY KEY");
         map_id(&site, rule);
-        expect_success(&import(&site, "04/03/2026,A  1,,\"Gift  \",25\n05/03/2026,007,,Fee,-1", &[]), &[]);
+        expect_success(&import(&site, "04/03/2026,A  1,,\"Gift  \",25\n05/03/2026,B  7,,Fee,-1", &[]), &[]);
         site.sql("UPDATE entries SET memo = 'Legacy', day = '2026-04-01' WHERE amount = 25").expect("committed");
-        assert_eq!(bad_lines(&import(&site, "04/03/2026,A 1,,Gift,25", &[])), [2], "{rule}");
-        if rule != BY_VALUES {
-            assert_eq!(bad_lines(&import(&site, "05/03/2026,7,,Fee,-2", &["--leading-zeros", "same"])), [2], "{rule}");
+        let again = import(&site, "04/03/2026,A 1,,Gift,25\n05/03/2026,B 7,,Fee,-1", &[]);
+        if rule == BY_VALUES {
+            expect_success(&again, &["Kept 2"]);
+        } else {
+            assert_eq!(bad_lines(&again), [2], "{rule}");
+            assert_eq!(bad_lines(&import(&site, "05/03/2026,B 7,,Fee,-2", &[])), [2], "{rule}");
         }
         site.sql("DELETE FROM entries").expect("committed");
         expect_success(&import(&site, "04/03/2026,A 1,,Gift,25\n05/03/2026,7,,Fee,-1", &[]), &["2 rows imported"]);
@@ -130,12 +134,14 @@ fn stall_with(site: &Site, lines: &str, options: &[&str]) -> Child {
 fn expect_overtaken_lines_to_be_stored_once(key: &str, rule: &str, options: &[&str]) {
     let site = site(key);
     map_id(&site, rule);
-    expect_success(&import(&site, &gifts("", LINES..LINES + 20), &[]), &[]);
+    // A statement has whole days.
+    let others = gifts("", LINES..LINES + 20).replace("04/03", if rule == BY_VALUES { "03/03" } else { "04/03" });
+    expect_success(&import(&site, &others, &[]), &[]);
     let mut first = stall(&site, options);
     first.kill().unwrap();
     first.wait().unwrap();
     assert!(count(&site) < LINES / 2);
-    expect_success(&import(&site, &gifts("", (0..LINES - 5).chain(LINES..LINES + 20)), &[]), &[]);
+    expect_success(&import(&site, &(gifts("", 0..LINES - 5) + &others), options), &[]);
     for _finished_or_not in 0..2 {
         expect_success(&site.run(&[&mapped("a.csv", "mapping"), options].concat()), &["Resuming"]);
         assert_eq!(count(&site), LINES + 20);
@@ -163,12 +169,16 @@ fn an_import_that_goes_on_finds_the_lines_with_empty_keys_that_another_has_store
 
 #[test]
 fn an_import_that_goes_on_finds_the_references_that_another_has_stored_meanwhile() {
-    expect_overtaken_lines_to_be_stored_once("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE", BY_REFERENCE, &[]);
+    expect_overtaken_lines_to_be_stored_once(
+        "n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE",
+        BY_REFERENCE,
+        &["--equal-rows", "new"],
+    );
 }
 
 #[test]
-fn an_import_of_the_rest_of_a_day_finds_the_gifts_that_another_has_stored_meanwhile() {
-    expect_overtaken_lines_to_be_stored_once("id TEXT PRIMARY KEY", BY_VALUES, &["--split-day", "new"]);
+fn a_statement_that_goes_on_finds_the_gifts_that_another_has_stored_meanwhile() {
+    expect_overtaken_lines_to_be_stored_once("id TEXT PRIMARY KEY", BY_VALUES, &[]);
 }
 
 #[test]
@@ -218,7 +228,6 @@ fn a_repeated_import_tries_its_rejected_lines_again() {
 }
 
 #[test]
-#[should_panic(expected = "neither import saw the other's lines")]
 fn imports_that_run_at_once_from_two_homes_store_each_line_once() {
     let site = site("id TEXT PRIMARY KEY");
     map_id(&site, BY_TEXT);
@@ -249,18 +258,19 @@ fn a_rejected_line_that_another_file_has_mended_is_not_stored_again() {
     site.up(&["--servers", "1", "--schema", "schema.sql"]);
     site.sql("INSERT INTO funds VALUES (1)").expect("committed");
     for (fund, rule) in [(2, ""), (3, "made.make-id = ''"), (5, "made = 'Item'")] {
-        site.write("mapping", format!("[columns]\nfund = 'Item'\namount = 'Value'\n{rule}"));
+        site.write("mapping", format!("[columns]\nfund = 'Item'\namount = {{ from = 'Value', multiply = 1 }}\n{rule}"));
         let mistaken = format!(",,{fund},,5");
         assert_eq!(bad_lines(&import(&site, &mistaken, &[])), [2]);
-        expect_success(&import(&site, ",,1,,5", &[]), &["1 row imported"]);
+        expect_success(&import(&site, ",,1,,5", &["--account", "new", "--equal-rows", "new"]), &["1 row imported"]);
         site.sql(&format!("INSERT INTO funds VALUES ({fund})")).expect("committed");
         let advice = if rule.contains("make-id") { "import the whole file" } else { "from a new file" };
         import(&site, &mistaken, &[]).expect_complaint(&["not tried again", advice]);
     }
     // One line is missing, as before, but it is another.
     site.write("mapping", "columns = { made = 'Value', fund = 'Item' }");
-    assert_eq!(bad_lines(&import(&site, ",,1,,8\n,,4,,9", &[])), [3]);
+    assert_eq!(bad_lines(&import(&site, ",,1,,8\n,,4,,9", &["--equal-rows", "new"])), [3]);
     site.sql("BEGIN; INSERT INTO funds VALUES (4); UPDATE entries SET made = 9, fund = 4 WHERE made = 8; COMMIT");
-    import(&site, ",,1,,8\n,,4,,9", &[]).expect_complaint(&["deleted or changed"]);
+    // The first line is followed to its row, which now has other values.
+    assert_eq!(bad_lines(&import(&site, ",,1,,8\n,,4,,9", &[])), [2]);
     assert_eq!(count(&site), 4);
 }

@@ -5,6 +5,7 @@
 
 use crate::{
     harness::{Site, until},
+    import_mappings::add_if_asked,
     import_overlaps::forget_imports,
     import_records::{grant, signed_by},
     mirrors::url,
@@ -93,7 +94,7 @@ fn check(seed: u64, key_type: &str, id_rule: &str) {
             import.kill().unwrap();
             import.wait().unwrap();
         }
-        let output = site.run(&second);
+        let output = add_if_asked(|answer| site.run(&[&second, answer].concat()));
         assert_eq!(output.code, 0, "seed {seed}, {file}: {}{}", output.stdout, output.stderr);
         if rng.random_bool(0.3) {
             forget_imports(&site);
@@ -120,7 +121,7 @@ fn site(key_type: &str, id_rule: &str) -> Site {
 fn command<'a>(Export { file, sheet, .. }: &'a Export, mapping: &'a str, rng: &mut Rng) -> Vec<&'a str> {
     let key = ["staff.key", "net/keys/charity-1.key"].choose(rng).unwrap();
     let sheet = sheet.iter().flat_map(|sheet| ["--sheet", sheet]);
-    signed_by(key, file).into_iter().chain(["--mapping", mapping, "--leading-zeros", "same"]).chain(sheet).collect()
+    signed_by(key, file).into_iter().chain(["--mapping", mapping, "--equal-rows", "same"]).chain(sheet).collect()
 }
 
 /// Kills the import once it has signed transactions, none of which reaches the server.

@@ -53,7 +53,7 @@ fn a_zone_is_noticed_however_late_the_summer_begins() {
     let winter = "2026-01-05 12:00,GMT\n".repeat(150);
     let read = |rest: &str| {
         let file = format!("at,TimeZone\n{winter}{rest}");
-        lines::stored(read("id INT PRIMARY KEY DEFAULT 1, at TIMESTAMPTZ", "columns.at = 'at'", file))
+        lines::stored(read("id INT PRIMARY KEY DEFAULT 1, at TIMESTAMPTZ", "", file))
     };
     assert_eq!(read(""), Ok(150));
     assert!(read("2026-04-05 23:30,BST\n").unwrap_err().contains("says BST"));

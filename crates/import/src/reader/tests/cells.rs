@@ -34,13 +34,13 @@ fn without_request_to_compute(bytes: Vec<u8>) -> Vec<u8> {
 }
 
 #[test]
-#[should_panic(expected = "a 0 with no mark passes for a result")]
-fn an_uncomputed_formula_is_noticed_without_a_mark() {
+fn an_uncomputed_formula_with_no_mark_is_noticed_by_the_balance() {
     let mut workbook = Workbook::new();
-    let sheet = workbook.add_worksheet().write_row(0, 0, ["id", "amount"]).unwrap();
-    sheet.write(1, 0, 1).unwrap().write(1, 1, Formula::new("=120-1.5")).unwrap();
-    let rows = read(COLUMNS, "", without_request_to_compute(workbook.save_to_buffer().unwrap()));
-    assert_ne!(rows, ["1|0.00|"], "a 0 with no mark passes for a result");
+    let sheet = workbook.add_worksheet().write_row(0, 0, ["id", "amount", "Balance"]).unwrap();
+    sheet.write_row(1, 0, [1, 5, 5]).unwrap().write_row(2, 0, [2.0, 0.0, 123.5]).unwrap();
+    sheet.write(2, 1, Formula::new("=120-1.5")).unwrap();
+    let rows = read(COLUMNS, "balance = 'Balance'", without_request_to_compute(workbook.save_to_buffer().unwrap()));
+    expect(rows, &["1|5.00|", "2|0.00|", "!line 3: the balance"]);
 }
 
 #[test]
@@ -65,7 +65,10 @@ fn an_ods_cell_can_hold_a_time_of_day() {
     let clock = r#"<table:table-cell office:value-type="time" office:time-value="PT10H15M07S"/></table:table-row>"#;
     let rows = ods_rows(1, &[(1, "day"), (1, "time")])
         + &ods_rows(1, &[(1, "2026-03-04")]).replace("</table:table-row>", clock);
-    expect(read("v TIMESTAMPTZ PRIMARY KEY", "columns.v = ['day', 'time']", ods(&[rows])), &["2026-03-04T10:15:07Z"]);
+    expect(
+        read("v TIMESTAMPTZ PRIMARY KEY", "time-zone = 'UTC'\ncolumns.v = ['day', 'time']", ods(&[rows])),
+        &["2026-03-04T10:15:07Z"],
+    );
 }
 
 /// The Python library xlwt wrote this workbook. Its sheet `formulas` has the amount `=120-1.5`. Its sheet `emoji` has six

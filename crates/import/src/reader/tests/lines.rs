@@ -2,7 +2,7 @@
 
 use super::{expect, read, read_with_notes};
 
-const BOOK: &str = "id BIGINT PRIMARY KEY DEFAULT 0, fund INT, day DATE, memo TEXT, n INT";
+const BOOK: &str = "id BIGINT PRIMARY KEY DEFAULT 0, fund INT, day DATE, memo TEXT, n NUMERIC(9, 0)";
 const MAPPING: &str = "columns = { fund.value = 1, day = 'day', memo = 'memo', n = { from = 'n', absolute = true } }\n";
 const GIFT: &str = "0|1|2026-03-04|Gift|5";
 
@@ -155,13 +155,6 @@ fn a_file_that_is_cut_within_its_last_amount_or_date_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "a cut that leaves no sign is not noticed")]
-fn a_file_that_is_cut_within_a_whole_number_is_refused() {
-    let rows = read(CUT, "", "id,amount\n1,20\n2,1250\n".trim_end_matches("50\n"));
-    assert!(rows[1].starts_with('!'), "a cut that leaves no sign is not noticed");
-}
-
-#[test]
 fn a_repeated_reference_is_taken_for_one_entry_only_where_exports_were_joined() {
     let rows = |option: &str, rest: &str| {
         let mapping = format!("columns = {{ id = {{ make-id = '', from = 'ref' }}, n = 'n' }}\n{option}");
@@ -225,7 +218,7 @@ fn a_balance_is_noticed_at_either_end_of_each_export() {
 
 #[test]
 fn a_key_or_a_reference_shows_a_line_to_be_data_unless_it_holds_a_sum() {
-    let columns = "id BIGINT PRIMARY KEY DEFAULT 0, code TEXT UNIQUE, day DATE, memo TEXT, n INT";
+    let columns = "id BIGINT PRIMARY KEY DEFAULT 0, code TEXT UNIQUE, day DATE, memo TEXT, n NUMERIC(9, 0)";
     let payments =
         "ref,day,memo,n\n501,2026-03-01,Ann,10\n502,2026-03-02,Previous balance,55\n503,2026-03-03,Weekly total,31\n";
     for key in [
@@ -252,13 +245,6 @@ fn a_last_line_that_holds_an_odd_sum_is_doubted_in_any_language() {
     assert!(outcome("#A,10\n#B,10\n#Итого,20").is_err());
     assert_eq!(outcome("#A,10\n#B,15\n#C,25\n#D,50"), Ok(4));
     assert_eq!(outcome("#A,1225\n#B,1225\n#C,1225\n#D,3675"), Ok(4));
-}
-
-#[test]
-#[should_panic(expected = "a round total in an unknown language passes for a gift")]
-fn a_dated_total_is_noticed_in_any_language() {
-    let rows = read(BOOK, MAPPING, after_gifts(2, "2026-03-31,Samtals,10"));
-    assert!(stored(rows).is_err(), "a round total in an unknown language passes for a gift");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::{signs::book, *};
 
-const BOOK: &str = "id BIGINT PRIMARY KEY, memo TEXT, n INT";
+const BOOK: &str = "id BIGINT PRIMARY KEY, memo TEXT, n NUMERIC(9, 0)";
 
 fn joined(option: &str, parts: &[&str]) -> (Vec<String>, String) {
     let mapping = format!("{option}\ncolumns = {{ id = {{ make-id = '' }}, memo = 'memo', n = 'n' }}");

@@ -90,11 +90,10 @@ fn a_zone_in_a_heading_or_in_any_column_of_zones_is_heeded() {
         read("at TIMESTAMPTZ PRIMARY KEY", &mapping, format!("{header}\n2026-01-31 23:00,{cell}\n"))
     };
     for header in ["Created (PST),x", "Date (America/Los_Angeles),x", "Time (UTC-08:00),x", "at_pst,x", "At,Zeitzone"] {
-        expect(read("separator = ','", header, "PST"), &["!--time-zone"]);
+        expect(last(read("separator = ','", header, "PST")), &["!--time-zone"]);
         expect(read("separator = ','\ntime-zone = 'America/Los_Angeles'", header, "PST"), &["2026-02-01T07:00:00Z"]);
     }
-    for (header, cell) in [("Time (UTC+00:00),Tax", "PST"), ("Date et heure,Zone", "North"), ("Est. time,Zone", "UTC")]
-    {
+    for (header, cell) in [("Time (UTC+00:00),Tax", "PST"), ("Created (UTC),Zone", "North")] {
         expect(read("separator = ','", header, cell), &["2026-01-31T23:00:00Z"]);
     }
 }
@@ -223,16 +222,13 @@ fn a_column_of_currencies_that_is_not_about_the_stored_number_is_ignored() {
 }
 
 #[test]
-fn a_zone_is_told_from_words_that_look_like_one() {
+fn a_zone_is_asked_for_whatever_the_header_says() {
     let read = |header: &str, cell: &str| {
         let mapping = "separator = ','\nheader-line = 1\ncolumns.at = '#1'";
         read("at TIMESTAMPTZ PRIMARY KEY", mapping, format!("{header}\n2026-01-31 23:00,{cell}\n"))
     };
-    for (header, cell) in [("At,Zone", "WEST"), ("DATE ET HEURE,x", "a"), ("At,UTC offset", "0")] {
-        expect(read(header, cell), &["2026-01-31T23:00:00Z"]);
-    }
-    for header in ["created_at_est,x", "CreatedPST,x", "Date (New York),x", "At,UTC offset"] {
-        expect(read(header, "-8"), &["!--time-zone"]);
+    for header in ["created_at_est,x", "CreatedPST,x", "Date (New York),x", "At,UTC offset", "DATE ET HEURE,x"] {
+        expect(last(read(header, "-8")), &["!--time-zone"]);
     }
 }
 

@@ -81,20 +81,39 @@ fn a_lone_date_without_separators_is_not_taken_for_a_unix_time_of_long_ago() {
 }
 
 #[test]
-#[should_panic(expected = "it passes for a unix time of our own years")]
-fn a_lone_date_without_separators_is_never_taken_for_a_unix_time() {
-    let rows = read("v TIMESTAMPTZ PRIMARY KEY", "", "v\n1801011200\n");
-    assert!(rows.iter().any(|row| row.starts_with('!')), "it passes for a unix time of our own years");
+fn a_mapping_must_say_whether_a_lone_date_without_separators_is_a_unix_time() {
+    let read = |mapping| read("v TIMESTAMPTZ PRIMARY KEY", mapping, "v\n1801011200\n");
+    expect(read("columns.v = 'v'"), &["2027-01-27T00:53:20Z", "!--unix-seconds"]);
+    for settled in ["", "unix-seconds = true\ncolumns.v = 'v'"] {
+        expect(read(settled), &["2027-01-27T00:53:20Z"]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "whole pounds pass for pence")]
 fn whole_pounds_are_not_stored_as_pence() {
-    assert_ne!(
-        read("pence BIGINT PRIMARY KEY", "columns.pence = 'Value'", "Value\n25\n"),
-        ["25"],
-        "whole pounds pass for pence"
-    );
+    let read = |rule| read("id INT PRIMARY KEY DEFAULT 0, pence BIGINT", rule, "Value\n25\n");
+    expect(read("columns.pence = 'Value'"), &["!multiply = 100"]);
+    expect(read("columns.pence = { from = 'Value', multiply = 1 }"), &["0|25"]);
+}
+
+#[test]
+fn a_mapping_must_state_the_zone_of_its_times() {
+    let read = |mapping, file| read("v TIMESTAMPTZ PRIMARY KEY", mapping, file);
+    expect(read("columns.v = 'At'", "At\n2026-07-01 12:00\n"), &["2026-07-01T12:00:00Z", "!--time-zone"]);
+    expect(read("time-zone = 'UTC'\ncolumns.v = 'At'", "At\n2026-07-01 12:00\n"), &["2026-07-01T12:00:00Z"]);
+    expect(read("columns.v = 'At'", "At\n2026-07-01\n"), &["2026-07-01T00:00:00Z"]);
+}
+
+#[test]
+fn full_width_digits_and_options_in_capitals_are_read() {
+    expect_values("NUMERIC(9, 2)", "", "２５．００ => 25.00; －１，２５０．５０ => -1250.50");
+    expect_values("DATE", "dates = 'DMY'", "04/03/2026 => 2026-03-04; ０４／０３／２０２６ => 2026-03-04");
+}
+
+#[test]
+fn a_bad_value_is_reported_under_the_files_own_column() {
+    let mapping = "columns.v = { from = 'Value', positive = 'gift', negative = 'fee' }";
+    expect(read("v kind PRIMARY KEY", mapping, "Value\nn/a\n"), &["!column \"Value\", which fills v"]);
 }
 
 #[test]
@@ -118,7 +137,7 @@ fn a_time_is_not_taken_for_utc_if_its_file_names_another_zone() {
     expect(read(columns, "", mixed), &[noon, noon, "!--time-zone"]);
     expect(read(columns, "time-zone = 'UTC'", mixed), &[noon, noon]);
     expect(read(columns, "", "v\n2026-07-01 12:00+00:00\n2026-07-01 12:00\n"), &[noon, noon]);
-    expect(read(columns, "", "v,TimeZone\n2026-07-01 12:00,PDT\n"), &["!--time-zone"]);
+    expect(read(columns, "", "v,TimeZone\n2026-07-01 12:00,PDT\n"), &[noon, "!--time-zone"]);
     expect(read(columns, "", "v,TimeZone\n2026-07-01 12:00,GMT\n"), &[noon]);
 }
 

@@ -177,7 +177,9 @@ fn imports_are_resumed_and_repeated_with_no_row_doubled(release: &str) {
     for table in &tables[..if release.starts_with("v2") { 4 } else { 6 }] {
         let files = ["finished.csv", "respelt.csv", "unfinished.csv", "unfinished.csv"];
         for file in files.into_iter().filter(|&file| *table != "generated" || file != "respelt.csv") {
-            let options = format!("--mapping {table}.toml --home importer --key net/keys/charity-1.key");
+            // Only a new statement needs a total.
+            let total = if file == "respelt.csv" { " --total 11000" } else { "" };
+            let options = format!("--mapping {table}.toml --home importer --key net/keys/charity-1.key{total}");
             succeed(
                 &site,
                 &Vec::from_iter(["import", table, file].into_iter().chain(options.split(' ')).chain(CLIENT_OPTIONS)),

@@ -1,29 +1,31 @@
 //! A line whose key does not lead to its stored row is not stored again in silence.
 
 use crate::{
-    import_mappings::{expect_success, mapped},
+    import_mappings::{answer, expect_success, mapped},
     import_spellings::{import, map_id, site, site_of},
-    import_whole::{bad_lines, count},
+    import_whole::count,
 };
 
 #[test]
 fn a_line_that_changed_between_two_exports_needs_an_answer() {
     let site = site_of("id BIGINT PRIMARY KEY, day TIMESTAMPTZ");
     let cases = [
-        ("", "02/03/2026 10:15:42,,,Lee,25", "02/03/2026 10:15,,,Lee,25"),
-        (", from = ['Date', 'Details']", "03/03/2026 10:15:42,,,Kim,25", "03/03/2026,,,Kim,25"),
-        ("", "03/03/2026,,,Zoë O'Neil,25", "03/03/2026,,,ZOE ONEIL,25"),
-        ("", "02/03/2026,,,MAR1,25", "02/03/2026,,,01-Mar,25"),
-        ("", "02/03/2026,,,Hotel,-100", "02/03/2026,,,Hotel,-112"),
-        ("", "02/03/2026,,,Cheque,40", "04/03/2026,,,Cheque,40"),
+        ("02/03/2026 10:15:42,,,Lee,25", "02/03/2026 10:15,,,Lee,25"),
+        ("03/03/2026 10:15:42,,,Kim,25", "03/03/2026,,,Kim,25"),
+        ("03/03/2026,,,Zoë O'Neil,25", "03/03/2026,,,ZOE ONEIL,25"),
+        ("02/03/2026,,,MAR1,25", "02/03/2026,,,01-Mar,25"),
+        ("02/03/2026,,,Hotel,-100", "02/03/2026,,,Hotel,-112"),
+        ("02/03/2026,,,Cheque,40", "04/03/2026,,,Cheque,40"),
     ];
-    for (label, (reference, first, second)) in cases.into_iter().enumerate() {
-        map_id(&site, &format!("id = {{ make-id = '{label}'{reference} }}"));
+    for (label, (first, second)) in cases.into_iter().enumerate() {
+        map_id(&site, &format!("id.make-id = '{label}'"));
         let file = |line| format!("01/03/2026,,,Smith,5\n{line}\n03/03/2026,,,Jones,7");
-        expect_success(&import(&site, &file(first), &[]), &["3 rows imported"]);
-        import(&site, &file(second), &[]).expect_complaint(&["line 3 looks like", "--lookalikes"]);
-        let (answer, result) = [("same", "0 rows imported"), ("new", "1 row imported")][label % 2];
-        expect_success(&import(&site, &file(second), &["--lookalikes", answer]), &[result]);
+        expect_success(&import(&site, &file(first), &["--account", "new"]), &["3 rows imported"]);
+        let (option, rows) = [("--replace", 3), ("--add", 4)][label % 2];
+        let before = count(&site) - 3;
+        let changed = |answer: &[&str]| import(&site, &file(second), &[&["--account", "new"], answer].concat());
+        expect_success(&answer(option, changed), &["Kept 2, added 1, missing 1"]);
+        assert_eq!(count(&site) - before, rows);
     }
 }
 
@@ -37,7 +39,9 @@ fn equal_amounts_of_other_people_are_not_taken_for_changed_lines() {
         "03/03/2026,,,Di,25\n04/03/2026,,,Cy,25\n05/03/2026,,,Ana,25",
         "01/03/2026,,,Ed,25\n02/03/2026,,,Ed,25\n04/03/2026,,,Ed,25",
     ] {
-        expect_success(&import(&site, lines, &[]), &["3 rows imported"]);
+        let output = import(&site, lines, &[]);
+        let output = if output.code == 0 { output } else { answer("--add", |answer| import(&site, lines, answer)) };
+        expect_success(&output, &["3 rows imported"]);
     }
 }
 
@@ -53,14 +57,9 @@ fn a_line_with_an_empty_key_is_stored_once() {
         expect_success(&import(&site, &format!("{first}\n{cash}\n03/03/2026,T2,,Card,7"), &[]), &["2 rows imported"]);
     }
     site.sql("UPDATE entries SET memo = 'Collection' WHERE id IS NULL").expect("committed");
-    import(&site, &first.replace(",,,Cash", ",C1,,Cash"), &[]).expect_complaint(&["line 3", "--lookalikes"]);
-    import(&site, cash, &[]).expect_complaint(&["line 2", "--lookalikes"]);
-    expect_success(&import(&site, cash, &["--lookalikes", "new"]), &["1 row imported"]);
+    import(&site, &first.replace(",,,Cash", ",C1,,Cash"), &[]).expect_complaint(&["line 3", "--equal-rows"]);
+    expect_success(&answer("--add-all", |answer| import(&site, cash, answer)), &["1 row imported"]);
     assert_eq!(count(&site), 5);
-    expect_success(
-        &import(&site, &format!("{cash}\n03/03/2026,T2,,Card,7"), &["--lookalikes", "new"]),
-        &["1 row imported"],
-    );
 }
 
 #[test]
@@ -89,13 +88,43 @@ fn a_statement_under_another_label_or_reference_needs_an_answer() {
     let days = |last| String::from_iter((1..=last).map(|day| format!("0{day}/03/2026,T{day},,Gift,{day}5\n")));
     map_id(&site, "id.make-id = 'bank'");
     expect_success(&import(&site, &days(5), &[]), &[]);
-    for (rule, answer, result) in [
-        ("id.make-id = 'Bank'", "same", "1 row imported"),
-        ("id = { make-id = 'bank', from = 'Batch' }", "new", "6 rows"),
+    for (rule, option, answer, result) in [
+        ("id.make-id = 'Bank'", "--account", "same", "1 row imported"),
+        ("id = { make-id = 'bank', from = 'Batch' }", "--equal-rows", "new", "6 rows"),
     ] {
         map_id(&site, rule);
-        import(&site, &days(6), &[]).expect_complaint(&["starting with line 2", "--lookalikes"]);
-        expect_success(&import(&site, &days(6), &["--lookalikes", answer]), &[result]);
+        import(&site, &days(6), &[]).expect_complaint(&["line 2 equals", option]);
+        expect_success(&import(&site, &days(6), &[option, answer]), &[result]);
+        expect_success(&import(&site, &days(6), &[]), &["by an earlier run"]);
+    }
+}
+
+#[test]
+fn a_statement_is_noticed_under_other_constants_and_under_another_label_and_wording() {
+    for (rule, memo) in
+        [("id.make-id = 'bank'\nfund.value = 2", "Ana"), ("id.make-id = 'other'\nfund.value = 1", "Gift")]
+    {
+        let site = site("id BIGINT PRIMARY KEY, fund BIGINT");
+        map_id(&site, "id.make-id = 'bank'\nfund.value = 1");
+        expect_success(&import(&site, "01/03/2026,,,Ana,5", &[]), &[]);
+        map_id(&site, rule);
+        let next = format!("01/03/2026,,,{memo},5\n02/03/2026,,,Bo,7");
+        import(&site, &next, &[]).expect_complaint(&["--account same"]);
+        let same = answer("--replace", |answer| import(&site, &next, &[&["--account", "same"], answer].concat()));
+        expect_success(&same, &["1 row withdrawn"]);
+        assert_eq!(count(&site), 2);
+    }
+}
+
+#[test]
+fn a_second_account_of_a_fund_is_asked_about_only_once() {
+    let site = site("id BIGINT PRIMARY KEY");
+    for day in 1..=3 {
+        for label in ["cards", "bank"] {
+            map_id(&site, &format!("id.make-id = '{label}'"));
+            let answer = if (day, label) == (1, "bank") { &["--account", "new"][..] } else { &[] };
+            expect_success(&import(&site, &format!("0{day}/03/2026,,,Gift,5"), answer), &["1 row imported"]);
+        }
     }
 }
 
@@ -108,8 +137,7 @@ fn texts_that_differ_in_their_zeros_are_not_taken_for_one_in_unrelated_files() {
         ("03/03/2026,,,007,5\n04/03/2026,,,Ana,6", "03/03/2026,,,7,5\n05/03/2026,,,Bo,6"),
     ] {
         expect_success(&import(&site, first, &[]), &[]);
-        import(&site, second, &[]).expect_complaint(&["line 2", "--leading-zeros"]);
-        expect_success(&import(&site, second, &["--leading-zeros", "new"]), &[]);
+        expect_success(&answer("--add-all", |answer| import(&site, second, answer)), &[]);
     }
     assert_eq!(count(&site), 6);
 }
@@ -120,7 +148,7 @@ fn a_line_with_an_empty_key_is_noticed_in_capitals() {
     map_id(&site, "id = 'Batch'");
     let lines = "01/03/2026,T1,,Card,25\n02/03/2026,,,Cash,40";
     expect_success(&import(&site, lines, &[]), &["2 rows imported"]);
-    import(&site, &lines.replace("Cash", "CASH"), &[]).expect_complaint(&["line 3", "--lookalikes"]);
+    import(&site, &lines.replace("Cash", "CASH"), &[]).expect_complaint(&["line 3", "--replace"]);
     assert_eq!(count(&site), 2, "the gift is stored twice");
 }
 
@@ -130,8 +158,8 @@ fn a_line_with_an_empty_key_is_noticed_without_its_seconds() {
     map_id(&site, "id = 'Batch'");
     let lines = |time| format!("01/03/2026 09:00,T1,,Card,25\n02/03/2026 {time},,,Cash,40");
     expect_success(&import(&site, &lines("10:11:12"), &[]), &["2 rows imported"]);
-    import(&site, &lines("10:11"), &[]).expect_complaint(&["line 3", "--lookalikes"]);
-    expect_success(&import(&site, &lines("10:11:40"), &[]), &["1 row imported"]);
+    import(&site, &lines("10:11"), &[]).expect_complaint(&["line 3", "--replace"]);
+    expect_success(&answer("--add", |answer| import(&site, &lines("10:11:40"), answer)), &["1 row imported"]);
 }
 
 #[test]
@@ -143,11 +171,7 @@ fn a_finished_import_notices_a_deleted_row_with_an_empty_key() {
     // The next file has two lines that differed from their rows when it was imported.
     site.sql("UPDATE entries SET memo = 'Collection' WHERE memo = 'Tin'").expect("committed");
     let next = lines.replace("Box", "BOX") + "\n03/03/2026,,,Raffle,9";
-    expect_success(&import(&site, &next, &["--lookalikes", "same"]), &["1 row imported"]);
-    expect_success(&import(&site, &next, &[]), &["by an earlier run"]);
-    site.sql("UPDATE entries SET amount = 90 WHERE memo = 'Raffle'").expect("committed");
-    import(&site, &next, &[]).expect_complaint(&["line 6 has since been deleted or changed"]);
-    site.sql("UPDATE entries SET amount = 9 WHERE memo = 'Raffle'").expect("committed");
+    expect_success(&answer("--replace", |answer| import(&site, &next, answer)), &["2 rows imported"]);
     expect_success(&import(&site, &next, &[]), &["by an earlier run"]);
     site.sql("DELETE FROM entries WHERE memo = 'Cash'").expect("committed");
     for lines in [lines, &next] {
@@ -161,7 +185,7 @@ fn a_finished_import_needs_no_second_answer() {
     map_id(&site, "id.make-id = 'bank'");
     expect_success(&import(&site, "01/03/2026,,,Ana,5\n02/03/2026,,,Lee,25", &[]), &[]);
     let next = "01/03/2026,,,Ana,5\n02/03/2026,,,LEE,25\n03/03/2026,,,Bo,7";
-    expect_success(&import(&site, next, &["--lookalikes", "same"]), &["1 row imported"]);
+    expect_success(&answer("--add", |answer| import(&site, next, answer)), &["2 rows imported"]);
     expect_success(&import(&site, next, &[]), &["by an earlier run"]);
 }
 
@@ -174,7 +198,8 @@ fn a_few_usual_gifts_are_no_copy_of_a_busy_account() {
     expect_success(&import(&site, &all, &[]), &["24 rows imported"]);
     map_id(&site, "id = { make-id = 'wallet', from = 'Batch' }");
     let few = String::from_iter((1..=6).map(|day| gift(day, 10).replace('T', "P")));
-    expect_success(&import(&site, &few, &[]), &["6 rows imported"]);
+    import(&site, &few, &[]).expect_complaint(&["--equal-rows new"]);
+    expect_success(&import(&site, &few, &["--equal-rows", "new"]), &["6 rows imported"]);
 }
 
 #[test]
@@ -202,11 +227,10 @@ fn a_moved_row_is_found_once_the_mapping_names_its_new_fund() {
         expect_success(&import(&site, gift, &[]), &[]);
         site.sql("UPDATE entries SET fund = 2 WHERE fund = 1").expect("committed");
         map_id(&site, "id.make-id = 'cash'\nfund.value = 2");
-        expect_success(&import(&site, gift, &[]), &["1 row imported"]);
+        expect_success(&import(&site, gift, &["--account", "new"]), &["1 row imported"]);
         map_id(&site, "id.make-id = 'bank'\nfund.value = 2");
         let next = format!("{gift}\n{gift}\n02/03/2026,,,Bo,7");
-        import(&site, &next, &[]).expect_complaint(&["line 2 looks like", "--lookalikes"]);
-        expect_success(&import(&site, &next, &["--lookalikes", "same"]), &["2 rows imported"]);
+        expect_success(&import(&site, &next, &["--account", "new"]), &["2 rows imported"]);
         expect_success(&import(&site, &next, &[]), &["by an earlier run"]);
         assert_eq!(count(&site), 4);
     }
@@ -219,8 +243,7 @@ fn a_line_that_equals_an_updated_row_is_new_if_the_file_has_that_rows_own_line()
     let first = "01/03/2026,,,Bo,7\n02/03/2026,,,Transfer,5";
     expect_success(&import(&site, first, &[]), &[]);
     site.sql("UPDATE entries SET memo = 'Ana' WHERE amount = 5").expect("committed");
-    // The row's own line is rejected, since the table has its key with other values.
-    assert_eq!(bad_lines(&import(&site, &format!("{first}\n02/03/2026,,,Ana,5"), &[])), [3]);
+    expect_success(&import(&site, &format!("{first}\n02/03/2026,,,Ana,5"), &[]), &["Kept 2, added 1"]);
     assert_eq!(count(&site), 3);
 }
 
@@ -236,8 +259,7 @@ fn a_row_that_was_stored_without_its_merged_cell_needs_an_answer() {
     sheet.write_column(1, 1, ["Ana", "Bo", "Cy"]).unwrap().write_column(1, 2, [5, 7, 9]).unwrap();
     site.write("b.xlsx", book.save_to_buffer().unwrap());
     let run = |options: &[&str]| site.run(&[&mapped("b.xlsx", "mapping"), options].concat());
-    run(&[]).expect_complaint(&["line 3 looks like", "--lookalikes"]);
-    expect_success(&run(&["--lookalikes", "same"]), &["1 row imported"]);
+    expect_success(&answer("--replace", run), &["1 row withdrawn", "2 rows imported"]);
     assert_eq!(count(&site), 3);
 }
 

@@ -1,0 +1,109 @@
+//! The part of the table that a file speaks for: the rows of its days that have its owner and its mapping's constants.
+
+use super::{
+    overlap,
+    snapshot::{RowVersion, Snapshot},
+    source::Source,
+};
+use crate::reader::{self, column_at};
+use anyhow::{Result, ensure};
+use std::{collections::BTreeSet, ops::RangeInclusive};
+use troth_model::{Comparison, Condition, Table, Value};
+
+/// A condition names no more of a file's times than this.
+const TIMES_MAX: usize = 256;
+
+pub struct Period<'a> {
+    pub table: &'a Table,
+    pub source: &'a Source,
+    /// `None` if no line has a time.
+    pub days: Option<RangeInclusive<i64>>,
+    /// Those of the lines, until there are too many.
+    pub times: BTreeSet<Value>,
+    pub owner: Condition,
+    /// The places and values of the mapping's constants.
+    pub constants: Vec<(usize, Value)>,
+    has_undated_line: bool,
+}
+
+impl<'a> Period<'a> {
+    /// It runs from the first line's day to the last's, or further if the user says so.
+    pub fn of(table: &'a Table, source: &'a Source, [from, to]: [Option<i64>; 2]) -> Result<Self> {
+        let owners = reader::owners(table).map(reader::place).filter(|place| source.compared_places.contains(place));
+        let owner = overlap::bounds(&source.lines, owners)?;
+        let (mut times, mut constants, mut has_undated_line) = (BTreeSet::new(), None, false);
+        let (mut first, mut last) = (from, to);
+        for line in source.lines.items() {
+            let line = line?;
+            let Ok(row) = &line.row else { continue };
+            constants.get_or_insert_with(|| source.constant_places.iter().map(|&n| (n, row[n].clone())).collect());
+            let Some((day, place)) = source.day_of(table, row).zip(source.time_place) else {
+                has_undated_line = true;
+                continue;
+            };
+            let is_within = from.is_none_or(|from| from <= day) && to.is_none_or(|to| day <= to);
+            ensure!(is_within, "line {} is of a day outside --from and --to", line.number);
+            (first, last) = (Some(first.map_or(day, |first| first.min(day))), last.max(Some(day)));
+            times.extend((times.len() <= TIMES_MAX).then(|| row[place].clone()));
+        }
+        let days = first.zip(last).filter(|_| constants.is_some()).map(|(first, last)| first..=last);
+        Ok(Self { table, source, days, times, owner, constants: constants.unwrap_or_default(), has_undated_line })
+    }
+
+    pub fn contains(&self, row: &[Value]) -> bool {
+        self.days.as_ref().zip(self.source.day_of(self.table, row)).is_some_and(|(days, day)| days.contains(&day))
+    }
+
+    pub fn has_constants(&self, row: &[Value]) -> bool {
+        self.constants.iter().all(|(place, value)| row[*place] == *value)
+    }
+
+    /// Selects those of the `rows` that have the owner and the constants.
+    pub fn among(&self, rows: Condition) -> Condition {
+        let constants = self.constants.iter().map(|(place, value)| Condition::equal(column_at(*place), value.clone()));
+        Condition::And(constants.chain([self.owner.clone(), rows]).collect())
+    }
+
+    /// Selects the rows of these days, whoever owns them.
+    pub fn during(&self, days: &RangeInclusive<i64>) -> Condition {
+        let bounds = [(Comparison::GreaterOrEqual, *days.start()), (Comparison::Less, days.end() + 1)];
+        let bounds = bounds.into_iter().filter_map(|(comparison, day)| {
+            Some(Condition::Compare(column_at(self.source.time_place?), comparison, self.start_of(day)?))
+        });
+        Condition::And(bounds.collect())
+    }
+
+    /// The same for the file's own days.
+    pub fn whole(&self) -> Condition {
+        let Some(place) = self.source.time_place else { return Condition::TRUE };
+        let undated = self.has_undated_line.then_some(Condition::IsNull(column_at(place)));
+        Condition::Or(self.days.iter().map(|days| self.during(days)).chain(undated).collect())
+    }
+
+    /// Selects the rows that another import of these lines would write, and as few others as it can.
+    pub fn contested(&self) -> Condition {
+        match self.source.time_place.filter(|_| self.times.len() <= TIMES_MAX && !self.has_undated_line) {
+            Some(place) => self.among(Condition::among(column_at(place), self.times.iter().cloned().collect())),
+            None => self.among(self.whole()),
+        }
+    }
+
+    pub fn start_of(&self, day: i64) -> Option<Value> {
+        reader::start_of_day(day, &self.table.declared()[self.source.time_place?].kind, &self.source.options)
+    }
+
+    /// The oldest of the `rows` whose id was made under the mapping's label.
+    pub async fn oldest_own(&self, snapshot: Snapshot<'_>, rows: Condition) -> Result<Option<RowVersion>> {
+        let mut oldest = None::<RowVersion>;
+        let visit = |version: RowVersion| {
+            let is_own =
+                || self.source.by_values().is_some_and(|formula| !formula.own_ids(&[&version.row], 0).is_empty());
+            if oldest.as_ref().is_none_or(|oldest| version.since < oldest.since) && is_own() {
+                oldest = Some(version);
+            }
+            Ok(())
+        };
+        snapshot.for_each_version(rows, visit).await?;
+        Ok(oldest)
+    }
+}
