@@ -12,7 +12,7 @@ REVOKE UPDATE (id, charity, name) ON funds FROM PUBLIC;
 ALTER TABLE entries ADD CONSTRAINT not_in_future CHECK (at <= now() + 86400);
 
 -- A month closes 90 days after it ends.
-ALTER TABLE entries ADD CONSTRAINT period_is_open CHECK (at >= date_trunc('month', now() - 90 * 86400));
+ALTER TABLE entries ADD CONSTRAINT period_is_open CHECK (at >= date_trunc('month', now() - 90 * 86400, 'UTC'));
 
 -- A mistake is corrected by a reversal: a negative entry that names the entry which it cancels, and that entry's amount and date.
 ALTER TABLE entries ADD COLUMN reverses BIGINT, ADD COLUMN reversed_amount BIGINT, ADD COLUMN reversed_at TIMESTAMPTZ(0);

@@ -1,5 +1,5 @@
 ---
-state: open
+state: fixed
 ---
 
 # TB5: a `CHECK` is computed in UTC in a session of another zone
@@ -15,3 +15,5 @@ Refusing such writes with 0A000 would shut every JDBC program outside UTC out of
 The guide now says that constraints go by UTC.
 
 **Test.** `troth: proxy::known_issues::a_check_goes_by_the_sessions_time_zone` is expected to fail.
+
+**The fix.** Under rules 4 the catalogue marks a new `CHECK` that depends on the zone, and sessions outside UTC cannot write to its table. A `CHECK` can now name UTC, and the closed books do. [The decision](../2027-01-10-a-check-and-the-sessions-zone.md) has the options. `answers: zones` and `troth: proxy::locales` replace the expected failure. Older `CHECK`s keep their meaning.

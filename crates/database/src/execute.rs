@@ -263,7 +263,12 @@ impl Run<'_> {
         let ending = match ran {
             Ok(_) => Ending::Committed,
             Err(Failure::Aborted(reason)) => Ending::Aborted(reason),
-            Err(Failure::Rejected(reason)) => Ending::Rejected(reason),
+            Err(Failure::Rejected(mut reason)) => {
+                if rules.withholds_text_from_reasons {
+                    reason.withhold_text(&tables.schema().catalogue, transaction);
+                }
+                Ending::Rejected(reason)
+            }
             Err(Failure::Store(error)) => return Err(error),
         };
         match ending {

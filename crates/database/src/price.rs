@@ -2,7 +2,9 @@
 
 use borsh::BorshSerialize;
 use std::{iter::Sum, ops::Add};
-use troth_model::{ColumnId, Condition, Derived, Expression, Figure, Range, RuleKind, Table, TextFunction, regex};
+use troth_model::{
+    Alphabet, ColumnId, Condition, Derived, Expression, Figure, Range, RuleKind, Table, TextFunction, regex,
+};
 
 /// What is much smaller than a unit of work is added up in steps, each of about a nanosecond.
 const STEPS_PER_UNIT: u64 = 256;
@@ -22,6 +24,8 @@ const LIKE_STEPS: u64 = 3;
 const REGEX_STEPS: u64 = 36;
 /// Compiling one state, or one byte of the pattern.
 const REGEX_BUILD_STEPS: u64 = 128;
+/// Looking up one byte's share of a letter in one of Unicode's tables.
+const LETTER_STEPS: u64 = 16;
 /// Finding a row's group among those that the transaction has touched.
 const GROUP_STEPS: u64 = 512;
 
@@ -71,6 +75,7 @@ impl Price {
             RuleKind::System
             | RuleKind::NoUpdate
             | RuleKind::NoDelete
+            | RuleKind::ReadsSessionZone
             | RuleKind::NoUpdateOf(_)
             | RuleKind::OwnedBy(_) => Self::comparisons(1, 0),
             // The row is copied to make room for the block's time.
@@ -83,6 +88,13 @@ impl Price {
             | RuleKind::UniqueIgnoringCase { columns, .. }
             | RuleKind::References { columns, .. } => {
                 Self { per_32_bytes: 2, ..Self::comparisons(2 * columns.len(), 0) }
+            }
+            RuleKind::UniqueIgnoringUnicodeCase { columns, folded } => {
+                // The row's texts are folded, and the spellings of each letter are listed.
+                Self {
+                    per_32_bytes: 32 * 4 * LETTER_STEPS * folded.len() as u64,
+                    ..Self::comparisons(2 * columns.len(), 0)
+                }
             }
             RuleKind::Balance(balance) => {
                 // The values that name a group are copied, and compared with those of other groups.
@@ -99,18 +111,29 @@ impl Price {
     /// Padding can make a text longer than its row, so each part also pays for that many more bytes.
     fn of_text_check(derived: &[Derived], condition: &Condition) -> Self {
         let padding = |one: &Derived| if let TextFunction::Pad(length) = one.function { length.into() } else { 0 };
-        let of_function = |one: &Derived| match &one.function {
-            TextFunction::Matches { pattern, .. } => {
-                let size = regex::size(pattern).unwrap_or(0) as u64;
+        let of_function = |one: &Derived| match (one.function.pattern(), one.function.alphabet()) {
+            (Some((pattern, alphabet)), _) => {
+                // A letter's classes and cases take about as long to look up as this many states take to try.
+                let lookups = if alphabet == Alphabet::Unicode { 4 } else { 0 };
+                let size = regex::size(pattern, alphabet).unwrap_or(0) as u64 + lookups;
                 Self {
                     fixed: REGEX_BUILD_STEPS * (8 + size + pattern.len() as u64),
                     per_32_bytes: 32 * REGEX_STEPS * size,
                 }
             }
+            (None, Some(Alphabet::Unicode)) => Self { fixed: 4 * COMPARISON_STEPS, per_32_bytes: 32 * LETTER_STEPS },
             _ => Self { fixed: 4 * COMPARISON_STEPS, per_32_bytes: 64 },
         };
         let all = Self::comparisons(32, 0) + Self::of(condition) + derived.iter().map(of_function).sum();
-        Self { fixed: all.fixed + all.per_32_bytes * derived.iter().map(padding).sum::<u64>() / 32, ..all }
+        // In Unicode, the other case of a letter of two bytes may take three. Further changes of case add no more.
+        let may_grow = derived.iter().any(|one| matches!(one.function, TextFunction::Lower | TextFunction::Upper));
+        let per_32_bytes = if may_grow { all.per_32_bytes * 3 / 2 } else { all.per_32_bytes };
+        Self { fixed: all.fixed + all.per_32_bytes * derived.iter().map(padding).sum::<u64>() / 32, per_32_bytes }
+    }
+
+    /// Of testing whether a summary or a row may hold one of the spellings of a text, of which so many letters are compared.
+    pub fn of_spellings(letters: usize) -> Self {
+        Self { fixed: 2 * LETTER_STEPS * letters as u64, per_32_bytes: 32 * LETTER_STEPS }
     }
 
     pub fn of_index_conditions(table: &Table) -> Self {

@@ -7,5 +7,6 @@ pub mod regex;
 pub mod row;
 pub mod text;
 pub mod time;
+pub mod unicode;
 pub(crate) mod uuid;
 pub mod value;

@@ -39,6 +39,7 @@ pub use data::{
     like, regex, row,
     text::{Derived, TextFunction},
     time,
+    unicode::{Alphabet, Case, Folding, Spellings},
     uuid::Uuid,
     value::{Cell, Type, Value},
 };

@@ -7,6 +7,8 @@
 //! Versions 1 to 3 are released and frozen. To change such a thing, add a field to [`Rules`], give these versions the behaviour
 //! that was released, and set it in the version that is not released yet. Code reads those fields, and never compares version numbers.
 
+use crate::Alphabet;
+
 /// One version of the rules. The catalogue names the version that its network runs.
 #[derive(Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -50,6 +52,12 @@ pub struct Rules {
     pub has_revoked_writes: bool,
     /// Whether a schema file gets exact periods beyond the calendar, and is refused for a date without quotes.
     pub binds_schema_in_dialect_4: bool,
+    /// Whether new constraints and views take the case and the classes of letters from Unicode 14.0, and not only from ASCII.
+    pub has_unicode_case: bool,
+    /// Whether the reason of a receipt or of a failed job leaves out users' text.
+    pub withholds_text_from_reasons: bool,
+    /// Whether the catalogue marks each new CHECK that PostgreSQL would compute in the writer's time zone.
+    pub marks_checks_that_read_the_zone: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -96,6 +104,9 @@ impl Rules {
         has_text_rules: false,
         has_revoked_writes: false,
         binds_schema_in_dialect_4: false,
+        has_unicode_case: false,
+        withholds_text_from_reasons: false,
+        marks_checks_that_read_the_zone: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -143,6 +154,9 @@ impl Rules {
     #[rustfmt::skip]
     pub const V4: &Self = &Self {
         version: 4,
+        has_unicode_case: true,
+        withholds_text_from_reasons: true,
+        marks_checks_that_read_the_zone: true,
         ..*Self::V3
     };
 
@@ -154,7 +168,12 @@ impl Rules {
 
     /// Whether a block may hold any statement that this build can decode.
     pub fn allows_every_statement(&self) -> bool {
-        self.has_governance && self.has_revocable_votes
+        self.has_governance && self.has_revocable_votes && self.has_unicode_case && self.marks_checks_that_read_the_zone
+    }
+
+    /// The alphabet of the constraints and views that are declared under these rules.
+    pub fn alphabet(&self) -> Alphabet {
+        if self.has_unicode_case { Alphabet::Unicode } else { Alphabet::Ascii }
     }
 
     pub fn of_version(version: u16) -> Result<&'static Self, UnknownRules> {

@@ -164,6 +164,11 @@ impl SignedTransaction {
             Statement::Govern(_) | Statement::SetScope { .. } if !rules.has_governance => {
                 Err(Malformed("transaction: PROPOSE, APPROVE, ENACT and scopes of keys need version 2 of the rules"))
             }
+            Statement::Govern(Governance::Propose { changes, .. })
+                if changes.iter().any(|change| change.has_constraint_newer_than(rules)) =>
+            {
+                Err(Malformed("transaction: it proposes a constraint that needs version 4 of the rules"))
+            }
             _ => Ok(()),
         })
     }

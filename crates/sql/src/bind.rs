@@ -31,7 +31,7 @@ mod zone;
 use std::cell::RefCell;
 use std::ops::Range;
 
-use troth_model::{Catalogue, Column, ColumnId, Datum, Rules, Table, TableId, Type};
+use troth_model::{Alphabet, Catalogue, Column, ColumnId, Datum, Rules, Table, TableId, Type};
 
 use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
@@ -52,7 +52,8 @@ pub fn command(
     zone: Zone,
     catalogue: &Catalogue,
 ) -> Checked<(Command, bool)> {
-    bind(Binder { kinds, zone, dialect, ..Binder::new(parameters) }, statement, catalogue)
+    let alphabet = if dialect >= Dialect::V5 { Alphabet::Unicode } else { Alphabet::Ascii };
+    bind(Binder { kinds, zone, literal_zone: zone, dialect, alphabet, ..Binder::new(parameters) }, statement, catalogue)
 }
 
 pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
@@ -128,7 +129,10 @@ pub struct Binder<'a> {
     /// The parameters' types, if they were settled before their values came.
     kinds: &'a [Kind],
     zone: Zone,
+    /// The zone in which a time without an offset is read. For a CHECK it is the declarer's, whereas `zone` is the writer's.
+    literal_zone: Zone,
     dialect: Dialect,
+    alphabet: Alphabet,
     rules: &'static Rules,
     /// Whether servers will evaluate it with the block's time at hand.
     knows_time: bool,
@@ -177,7 +181,9 @@ impl<'a> Binder<'a> {
             parameters,
             kinds: &[],
             zone: Zone::Utc,
+            literal_zone: Zone::Utc,
             dialect: Dialect::default(),
+            alphabet: Alphabet::Unicode,
             rules: Rules::NEWEST,
             knows_time: false,
             is_write: false,
@@ -199,8 +205,14 @@ impl<'a> Binder<'a> {
     }
 
     /// One for the expressions of a schema.
-    pub fn under(rules: &'static Rules) -> Binder<'a> {
-        Binder { rules, ..Binder::new(&[]) }
+    pub fn under(rules: &'static Rules, alphabet: Alphabet) -> Binder<'a> {
+        Binder { rules, alphabet, ..Binder::new(&[]) }
+    }
+
+    /// For a constraint that is declared in one time zone, and met by a writer in another.
+    #[must_use]
+    pub fn in_zones(self, declarer: Zone, writer: Zone) -> Binder<'a> {
+        Binder { literal_zone: declarer, zone: writer, ..self }
     }
 
     /// For a schema file that must give the catalogue that earlier releases made of it.
@@ -215,7 +227,9 @@ impl<'a> Binder<'a> {
             all_tables: self.all_tables,
             kinds: self.kinds,
             zone: self.zone,
+            literal_zone: self.literal_zone,
             dialect: self.dialect,
+            alphabet: self.alphabet,
             rules: self.rules,
             is_write: self.is_write,
             is_frozen: self.is_frozen,

@@ -1,5 +1,5 @@
 //! The functions that only the client evaluates, each with its signature. They mean what they do in PostgreSQL 15, in UTC
-//! and under the C collation. The proxy's catalogue queries use them too.
+//! and in the locale `C.utf8`. The proxy's catalogue queries use them too.
 
 pub mod convert;
 mod exponential;
@@ -8,7 +8,7 @@ pub mod number;
 mod text;
 pub mod time;
 
-use troth_model::Type;
+use troth_model::{Alphabet, Type};
 
 use crate::{ErrorKind, Kind, Operand, ValueError};
 
@@ -57,6 +57,13 @@ impl Builtin {
     pub fn all_named(name: &str, count: usize) -> impl Iterator<Item = &'static Builtin> {
         let all = [text::ALL, number::ALL, time::ALL, format::ALL].into_iter().flatten();
         all.filter(move |one| one.parameters.len() == count && one.is_named(name))
+    }
+
+    /// The same signature for the letters of `alphabet`. This one is for those of Unicode.
+    pub(crate) fn within(&'static self, alphabet: Alphabet) -> &'static Builtin {
+        let is_same =
+            |one: &&Builtin| one.names.strip_prefix('#') == Some(self.names) && one.parameters == self.parameters;
+        text::IN_ASCII.iter().find(is_same).filter(|_| alphabet == Alphabet::Ascii).unwrap_or(self)
     }
 
     pub(crate) fn is_named(&self, name: &str) -> bool {

@@ -71,7 +71,7 @@ pub use write_plan::{ResolvedWrite, WritePlan};
 ///
 /// Its proofs fit only the scans that were asked then. So if a query that the last release accepted is to give other scans,
 /// raise this, and keep the old choice for answers that record a lower number.
-pub const PLANNER_VERSION: u32 = 4;
+pub const PLANNER_VERSION: u32 = 5;
 
 /// The longest statement or schema file.
 pub const TEXT_BYTES_MAX: usize = 1 << 20;
@@ -126,8 +126,10 @@ pub enum Dialect {
     /// Means the same as `V2`, but asks scans for more: totals of multiples of a column, and conditions in other units.
     V3,
     /// Takes `AS OF` a time whose fraction is zero for that millisecond, and refuses to round a time past the calendar.
-    #[default]
     V4,
+    /// Takes the case and the classes of letters from Unicode, and not only from ASCII.
+    #[default]
+    V5,
 }
 
 impl Dialect {
@@ -137,7 +139,8 @@ impl Dialect {
             ..2 => Self::V1,
             2 => Self::V2,
             3 => Self::V3,
-            _ => Self::V4,
+            4 => Self::V4,
+            _ => Self::V5,
         }
     }
 }

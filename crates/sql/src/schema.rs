@@ -16,7 +16,7 @@ use troth_model::{
 use crate::bind::{Binder, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
 use crate::syntax::{CreateIndex, Definition, Name, TypeName};
-use crate::{Dialect, SqlError, bind, grammar};
+use crate::{Dialect, SqlError, Zone, bind, grammar};
 
 pub(crate) use change::schema_change;
 pub(crate) use types::built_in_type;
@@ -29,6 +29,8 @@ pub struct Schema {
     enumerations: Vec<Type>,
     annotations: Annotations,
     is_proposal: bool,
+    /// That of the session which proposes a change.
+    zone: Zone,
 }
 
 impl Default for Schema {
@@ -51,6 +53,7 @@ impl Schema {
             enumerations: Vec::new(),
             annotations: Annotations::default(),
             is_proposal: false,
+            zone: Zone::Utc,
         }
     }
 
@@ -117,8 +120,8 @@ impl Schema {
         refuse_system_name(&index.table)?;
         let mut table = table.clone();
         let parts = key::parts(&index.key, &table)?;
-        let is_folded = Vec::from_iter(index.key.iter().map(|part| key::folded(part).is_some()));
-        if is_folded.contains(&true) && !self.rules.has_text_rules {
+        let cases = Vec::from_iter(index.key.iter().map(|part| key::folded(part).map(|(case, _)| case)));
+        if cases.iter().any(Option::is_some) && !self.rules.has_text_rules {
             let problem = format!("an index cannot use lower() under version {} of the rules", self.rules.version);
             return Err(index.table.span.mistake(problem, "index the column itself").of(ErrorKind::Unsupported));
         }
@@ -133,12 +136,15 @@ impl Schema {
             let columns: Vec<_> = columns.collect::<Checked<_>>()?;
             // A column that is also there as it is must agree exactly.
             let is_only_folded =
-                |column: &ColumnId| columns.iter().zip(&is_folded).all(|(other, folds)| other != column || *folds);
-            let folded = Vec::from_iter(columns.iter().copied().filter(is_only_folded));
+                |column: ColumnId| columns.iter().zip(&cases).all(|(other, case)| *other != column || case.is_some());
+            let folded = columns.iter().zip(&cases).filter_map(|(&column, case)| Some((column, (*case)?)));
+            let folded = Vec::from_iter(folded.filter(|(column, _)| is_only_folded(*column)));
             let kind = if folded.is_empty() {
                 RuleKind::Unique(columns)
+            } else if self.rules.has_unicode_case {
+                RuleKind::UniqueIgnoringUnicodeCase { columns, folded }
             } else {
-                RuleKind::UniqueIgnoringCase { columns, folded }
+                RuleKind::UniqueIgnoringCase { columns, folded: folded.into_iter().map(|(column, _)| column).collect() }
             };
             self.check_enforceable(&kind, &table, index.table.span)?;
             table.rules.push(Rule { name, kind });
@@ -149,7 +155,7 @@ impl Schema {
 
     /// One that allows the expressions of `rules`. A proposal is bound only once, so its text is never frozen.
     fn binder<'a>(&self, rules: &'static Rules) -> Binder<'a> {
-        let binder = Binder::under(rules);
+        let binder = Binder::under(rules, self.rules.alphabet()).in_zones(self.zone, self.zone);
         if self.is_proposal || self.rules.binds_schema_in_dialect_4 { binder } else { binder.frozen() }
     }
 

@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 
 use troth_model::{
-    Balance, Column, ColumnId, Comparison, Condition, Datum, Decimal, Derived, Expression, Figure, Measure, Operator,
-    Table, TextFunction, Type, Value, Width,
+    Alphabet, Balance, Case, Column, ColumnId, Comparison, Condition, Datum, Decimal, Derived, Expression, Figure,
+    Folding, Measure, Operator, RuleKind, Table, TextFunction, Type, Value, Width,
 };
 
 pub fn names(table: &Table, columns: &[ColumnId]) -> String {
@@ -20,12 +20,23 @@ pub fn balance(table: &Table, Balance { group_by, figures, claim }: &Balance) ->
     format!("FOR EACH ({}) CHECK ({comparison})", names(table, group_by))
 }
 
-/// The parts of a unique index, some of which ignore case.
-pub fn folded_names(table: &Table, columns: &[ColumnId], folded: &[ColumnId]) -> String {
-    let part = |column: &ColumnId| {
-        if folded.contains(column) { format!("lower({})", name(table, *column)) } else { name(table, *column) }
+/// The parts of a unique index, some of which may ignore case.
+pub fn unique_key(table: &Table, rule: &RuleKind) -> String {
+    let foldings = rule.foldings();
+    let part = |column: &ColumnId| match foldings.iter().find(|(folded, _)| folded == column) {
+        Some(&(_, folding)) => folded(folding, name(table, *column)),
+        None => name(table, *column),
     };
-    Vec::from_iter(columns.iter().map(part)).join(", ")
+    Vec::from_iter(rule.unique_columns().unwrap_or_default().iter().map(part)).join(", ")
+}
+
+fn folded(Folding(case, alphabet): Folding, text: String) -> String {
+    format!("{}({})", if case == Case::Lower { "lower" } else { "upper" }, collated(alphabet, text))
+}
+
+/// Those who read or approve a constraint must see that it knows only ASCII letters.
+fn collated(alphabet: Alphabet, text: String) -> String {
+    if alphabet == Alphabet::Ascii { text + r#" COLLATE "C""# } else { text }
 }
 
 pub fn text_check(table: &Table, derived: &[Derived], check: &Condition) -> String {
@@ -34,9 +45,11 @@ pub fn text_check(table: &Table, derived: &[Derived], check: &Condition) -> Stri
         let text = name(&table, *argument);
         table.columns[Derived::id(n).index()].name = match function {
             TextFunction::Pad(length) => format!("{text}::char({length})"),
-            TextFunction::Matches { pattern, ignores_case } => {
+            TextFunction::AsciiMatches { pattern, ignores_case } | TextFunction::Matches { pattern, ignores_case } => {
+                let text = collated(function.alphabet().unwrap_or(Alphabet::Unicode), text);
                 format!("({text} ~{} {})", if *ignores_case { "*" } else { "" }, quoted(pattern))
             }
+            _ if let Some(folding) = function.folding() => folded(folding, text),
             _ => format!(
                 "{}({text})",
                 TextFunction::NAMED.iter().find(|named| named.1 == *function).map_or("", |named| named.0)

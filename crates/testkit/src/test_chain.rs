@@ -275,7 +275,9 @@ impl TestChain {
     pub fn write(&mut self, member: u8, sql: &str) -> Ending {
         let transaction = self.sign(&Self::key(member), self.statements(sql));
         assert_eq!(self.commit(std::slice::from_ref(&transaction)), []);
-        self.receipt(transaction.id()).expect("it was included").ending
+        let mut ending = self.receipt(transaction.id()).expect("it was included").ending;
+        ending.restore_text(&transaction);
+        ending
     }
 
     pub fn receipt(&self, id: TransactionId) -> Option<Receipt> {

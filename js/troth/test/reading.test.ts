@@ -47,6 +47,13 @@ test("subqueries, windows, time zones and intervals work, and the deepest query 
   await expect(endless).rejects.toThrow("nested too deeply");
 });
 
+test("letters outside ASCII have a case", async () => {
+  const { rows } = await (await phone()).query(sql`
+    SELECT name FROM (VALUES ('Wells'), ('Колодцы'), ('Écoles')) funds (name)
+    WHERE name ILIKE ${"колод%"} OR lower(name) = 'écoles' AND name ~* '^é\w+$' ORDER BY name`);
+  expect(rows).toEqual([{ name: "Écoles" }, { name: "Колодцы" }]);
+});
+
 test("every type comes back exactly as it was written, and so do sums beyond 64 bits", async () => {
   const [mine, most] = [await phone(), 2n ** 63n - 1n];
   const rows = [

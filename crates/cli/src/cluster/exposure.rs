@@ -29,15 +29,9 @@ fn owner_of(table: &Table) -> Option<ColumnId> {
     table.rules.iter().find_map(|rule| if let RuleKind::OwnedBy(owner) = rule.kind { Some(owner) } else { None })
 }
 
-fn keys(table: &Table) -> impl Iterator<Item = &Vec<ColumnId>> {
-    let uniques = table.rules.iter().filter_map(|rule| {
-        if let RuleKind::Unique(key) | RuleKind::UniqueIgnoringCase { columns: key, .. } = &rule.kind {
-            Some(key)
-        } else {
-            None
-        }
-    });
-    [&table.primary_key].into_iter().chain(uniques)
+fn keys(table: &Table) -> impl Iterator<Item = &[ColumnId]> {
+    let uniques = table.rules.iter().filter_map(|rule| rule.kind.unique_columns());
+    [&table.primary_key[..]].into_iter().chain(uniques)
 }
 
 /// Each foreign key into a table that has owners: the parent, its owner, and each column with the parent's that it matches.

@@ -87,16 +87,16 @@ pub fn rule(rule: &Rule, table: &Table, tables: &[Table]) -> String {
         RuleKind::System => "only the network writes here".into(),
         RuleKind::NoUpdate => "no member may update a row".into(),
         RuleKind::NoUpdateOf(column) => format!("no member may update the column {}", names(table, &[*column])),
+        RuleKind::ReadsSessionZone => "it names no time zone, so only sessions in UTC may write".into(),
         RuleKind::NoDelete => "no member may delete a row".into(),
         RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
         RuleKind::Check(check) => format!("CHECK ({})", spell::condition(table, check)),
         RuleKind::TextCheck { derived, condition } => {
             format!("CHECK ({})", spell::text_check(table, derived, condition))
         }
-        RuleKind::UniqueIgnoringCase { columns, folded } => {
-            format!("UNIQUE ({})", spell::folded_names(table, columns, folded))
+        RuleKind::Unique(_) | RuleKind::UniqueIgnoringCase { .. } | RuleKind::UniqueIgnoringUnicodeCase { .. } => {
+            format!("UNIQUE ({})", spell::unique_key(table, &rule.kind))
         }
-        RuleKind::Unique(columns) => format!("UNIQUE ({})", names(table, columns)),
         RuleKind::Balance(balance) => spell::balance(table, balance),
         RuleKind::References { columns, parent, parent_columns } => {
             let parent = &tables[usize::from(parent.0)];

@@ -117,6 +117,14 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     async fn send_in_time(&self, transaction: &SignedTransaction) -> Outcome {
+        let mut outcome = self.deliver(transaction).await;
+        if let Outcome::Included { receipt, .. } = &mut outcome {
+            receipt.ending.restore_text(transaction);
+        }
+        outcome
+    }
+
+    async fn deliver(&self, transaction: &SignedTransaction) -> Outcome {
         let quorum = self.client().signature_cache.trust().committee().quorum();
         let refusals = match self.run(self.task(transaction.clone()).until_refused_by(quorum)).await {
             Err(refusals @ Error::Refused(_)) => refusals,

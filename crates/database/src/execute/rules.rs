@@ -32,6 +32,7 @@ pub fn fits_among_others(tables: &mut Tables, id: TableId, row: &[Cell]) -> Resu
 pub fn fits_under(rule: &Rule, tables: &mut Tables, id: TableId, row: &[Cell]) -> Result<(), Failure> {
     let (RuleKind::Unique(columns)
     | RuleKind::UniqueIgnoringCase { columns, .. }
+    | RuleKind::UniqueIgnoringUnicodeCase { columns, .. }
     | RuleKind::References { columns, .. }) = &rule.kind
     else {
         return Ok(());
@@ -47,8 +48,8 @@ pub fn fits_under(rule: &Rule, tables: &mut Tables, id: TableId, row: &[Cell]) -
             let parent = Name::new(&tables.table(*parent)?.name);
             return Err(Failure::Rejected(Reason::MissingParent { rule: broken(), parent, key: key() }));
         }
-    } else if let RuleKind::UniqueIgnoringCase { folded, .. } = &rule.kind {
-        if folded::has_twin(tables, id, columns, folded, row)? {
+    } else if !matches!(rule.kind, RuleKind::Unique(_)) {
+        if folded::has_twin(tables, id, columns, &rule.kind.foldings(), row)? {
             return Err(Failure::Rejected(Reason::UniqueViolation { rule: broken(), key: key() }));
         }
     } else if tables.select(id, &holding(columns, columns, row), 2)?.len() > 1 {

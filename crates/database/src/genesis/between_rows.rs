@@ -96,11 +96,13 @@ fn columns_between_rows(rule: &RuleKind) -> Option<&[ColumnId]> {
     match rule {
         RuleKind::Unique(columns)
         | RuleKind::UniqueIgnoringCase { columns, .. }
+        | RuleKind::UniqueIgnoringUnicodeCase { columns, .. }
         | RuleKind::References { columns, .. } => Some(columns),
         RuleKind::Balance(balance) => Some(&balance.group_by),
         RuleKind::System
         | RuleKind::NoUpdate
         | RuleKind::NoDelete
+        | RuleKind::ReadsSessionZone
         | RuleKind::NoUpdateOf(_)
         | RuleKind::OwnedBy(_)
         | RuleKind::Check(_)

@@ -1,7 +1,7 @@
 //! Any text as a value of each type. A value that is read is shown as text that reads as the same value.
 
 use crate::typed_specimen::TYPED;
-use troth_model::{Datum, Decimal, Table, regex};
+use troth_model::{Alphabet, Datum, Decimal, Table, regex};
 use troth_sql::Interval;
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -35,5 +35,7 @@ pub fn run(bytes: &[u8]) {
     if let Some(interval) = Interval::parse(text) {
         assert_eq!(Interval::parse(&interval.to_string()).map(Interval::length), Some(interval.length()));
     }
-    assert_eq!(regex::size(text).is_some(), regex::matches(text, true, "naïve 1").is_some());
+    for alphabet in [Alphabet::Ascii, Alphabet::Unicode] {
+        assert_eq!(regex::size(text, alphabet).is_some(), regex::matches(text, true, alphabet, "naïve 1").is_some());
+    }
 }

@@ -29,9 +29,9 @@ pub fn matches(pattern: &str, mut text: &[u8]) -> bool {
 }
 
 /// What every match starts with, and whether all that starts so is a match.
-pub(crate) fn prefix(pattern: &str) -> (&[u8], bool) {
+pub fn prefix(pattern: &str) -> (&str, bool) {
     let (prefix, rest) = pattern.split_at(pattern.find(['%', '_', '\\']).unwrap_or(pattern.len()));
-    (prefix.as_bytes(), rest == "%")
+    (prefix, rest == "%")
 }
 
 fn after_one_character(text: &[u8]) -> &[u8] {

@@ -1,171 +1,174 @@
-//! The regular expressions that PostgreSQL and `regex_lite` read alike.
+//! A subset of PostgreSQL's regular expressions, matched by Thompson's construction in time linear in the text.
 //!
-//! What is taken, and what it matches, is part of the rules. So nothing here may depend on a version of Unicode.
+//! What is taken, and what it matches, is part of the rules. No library serves here: `regex-lite` knows only ASCII, and `regex`
+//! follows each new version of Unicode and folds case otherwise than PostgreSQL does. In [`Alphabet::Ascii`] this matches as
+//! `regex-lite` does, which released versions used.
 
-pub use regex_lite::Regex;
+mod parse;
+mod set;
+
+use crate::data::unicode::Alphabet;
+use set::{Letter, Set};
+use std::{mem, ops::Range};
 
 /// Matching takes at most about this many steps for each byte of the text.
 pub const SIZE_MAX: usize = 1000;
-const PATTERN_BYTES_MAX: usize = 1000;
-const DEPTH_MAX: usize = 16;
-/// PostgreSQL's limit on the numbers in `{m,n}`.
-const REPEATS_MAX: usize = 255;
-const ESCAPABLE: &str = r"\.+*?()|[]{}^$-/";
+
+/// A compiled pattern. Its groups capture nothing.
+#[derive(Debug)]
+pub struct Regex {
+    /// A thread that runs past the last step has found a match.
+    steps: Vec<Step>,
+    sets: Vec<Set>,
+    size: usize,
+    ignores_case: bool,
+    alphabet: Alphabet,
+}
+
+/// Distances are from the step itself, so that a piece of a program can be copied.
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    /// Takes one letter of the set with this number.
+    Take(usize),
+    Jump(isize),
+    /// Goes on to the next step, and also jumps.
+    Fork(isize),
+    AtStart,
+    AtEnd,
+}
 
 /// The size of the pattern with its repetitions written out. `None` if it is too large, or is not one that Troth takes.
-pub fn size(pattern: &str) -> Option<usize> {
-    let mut rest = Some(pattern).filter(|pattern| pattern.len() <= PATTERN_BYTES_MAX)?;
-    alternatives(&mut rest, 0).filter(|_| rest.is_empty())
+pub fn size(pattern: &str, alphabet: Alphabet) -> Option<usize> {
+    Regex::new(pattern, false, alphabet).map(|regex| regex.size)
 }
 
 /// Whether `text` has a match anywhere. `None` for a pattern that has no [`size`].
 #[inline(never)]
-pub fn matches(pattern: &str, ignores_case: bool, text: &str) -> Option<bool> {
-    Some(compile(pattern, ignores_case)?.is_match(text))
+pub fn matches(pattern: &str, ignores_case: bool, alphabet: Alphabet, text: &str) -> Option<bool> {
+    Some(Regex::new(pattern, ignores_case, alphabet)?.search(text, 0, true).is_some())
 }
 
-/// `None` for a pattern that has no [`size`]. Its groups capture nothing.
-pub fn compile(pattern: &str, ignores_case: bool) -> Option<Regex> {
-    size(pattern)?;
-    let mut builder = regex_lite::RegexBuilder::new(&without_captures(pattern));
-    // Troth's own limits decide, or a CHECK whose pattern the library refused would count as unknown, and so be met.
-    builder.nest_limit(u32::MAX).size_limit(usize::MAX);
-    builder.dot_matches_new_line(true).case_insensitive(ignores_case).build().ok()
-}
-
-/// The library clears room for every capture in every state, which would make the cost quadratic in the pattern's size.
-fn without_captures(mut rest: &str) -> String {
-    let (mut plain, mut is_in_class) = (String::new(), false);
-    while let Some(letter) = next(&mut rest) {
-        plain.push(letter);
-        match letter {
-            '\\' => plain.extend(next(&mut rest)),
-            '[' | ']' => is_in_class = letter == '[',
-            '(' if !is_in_class && !rest.starts_with('?') => plain.push_str("?:"),
-            _ => {}
-        }
+impl Regex {
+    /// `None` for a pattern that has no [`size`].
+    pub fn new(pattern: &str, ignores_case: bool, alphabet: Alphabet) -> Option<Self> {
+        parse::compile(pattern, ignores_case, alphabet)
     }
-    plain
-}
 
-fn alternatives(rest: &mut &str, depth: usize) -> Option<usize> {
-    let mut size = 1;
-    while !rest.is_empty() && !rest.starts_with(')') {
-        size += match next(rest)? {
-            '|' | '^' | '$' => 1,
-            '*' | '+' | '?' | '{' | '}' | ']' => return None,
-            first => atom(first, rest, depth)? * repetitions(rest)?,
-        };
-        if size > SIZE_MAX {
-            return None;
-        }
+    /// The bytes of the longest of the matches that start first, at `from` or later.
+    pub fn find(&self, text: &str, from: usize) -> Option<Range<usize>> {
+        self.search(text, from, false)
     }
-    Some(size)
-}
 
-fn atom(first: char, rest: &mut &str, depth: usize) -> Option<usize> {
-    match first {
-        '(' if depth < DEPTH_MAX => {
-            skip(rest, "?:");
-            alternatives(rest, depth + 1).filter(|_| skip(rest, ")")).map(|size| size + 2)
-        }
-        '(' => None,
-        '[' => class(rest),
-        '\\' => next(rest).filter(|&letter| ESCAPABLE.contains(letter) || "dswDSW".contains(letter)).and(Some(2)),
-        _ => Some(1),
-    }
-}
-
-/// What follows a `[`. The two engines differ on nested brackets, `&&`, `~~`, `--` and ranges whose ends are not
-/// both digits, both letters of one case, or both outside ASCII.
-fn class(rest: &mut &str) -> Option<usize> {
-    skip(rest, "^");
-    let mut items = 0;
-    loop {
-        match next(rest)? {
-            ']' => return (items > 0).then_some(1 + items / 2),
-            '\\' => drop(next(rest).filter(|&letter| ESCAPABLE.contains(letter) || "dsw".contains(letter))?),
-            '-' if items == 0 && !rest.starts_with('-') || items > 0 && rest.starts_with(']') => {}
-            '[' | '-' => return None,
-            ':' | '.' | '=' if items == 0 && rest.starts_with(|letter: char| letter.is_ascii_alphabetic()) => {
-                return None;
+    fn search(&self, text: &str, from: usize, takes_any: bool) -> Option<Range<usize>> {
+        // A thread is its next step, and where its match would start. Those that started first come first.
+        let mut arrived = Vec::new();
+        let mut waiting = Vec::new();
+        let mut pending = Vec::new();
+        let mut last_visits = vec![usize::MAX; self.steps.len() + 1];
+        let mut found: Option<Range<usize>> = None;
+        let mut at = from;
+        loop {
+            arrived.extend(found.is_none().then_some((0, at)));
+            for (first, start) in arrived.drain(..) {
+                pending.extend(found.as_ref().is_none_or(|found| start <= found.start).then_some(first));
+                while let Some(step) = pending.pop() {
+                    if mem::replace(&mut last_visits[step], at) == at {
+                        continue;
+                    }
+                    match self.steps.get(step) {
+                        None if takes_any => return Some(start..at),
+                        None => found = Some(start..at),
+                        Some(&Step::Take(set)) => waiting.push((&self.sets[set], step + 1, start)),
+                        Some(&Step::Jump(by)) => pending.push(step.wrapping_add_signed(by)),
+                        Some(&Step::Fork(by)) => pending.extend([step + 1, step.wrapping_add_signed(by)]),
+                        Some(Step::AtStart) => pending.extend((at == 0).then_some(step + 1)),
+                        Some(Step::AtEnd) => pending.extend((at == text.len()).then_some(step + 1)),
+                    }
+                }
             }
-            doubled @ ('&' | '~') if rest.starts_with(doubled) => return None,
-            first if may_end_range(first) && !rest.starts_with("-]") && skip(rest, "-") => {
-                let family = |end: char| (end.is_ascii(), end.is_ascii_uppercase(), end.is_ascii_lowercase());
-                next(rest).filter(|&last| may_end_range(last) && first <= last && family(first) == family(last))?;
+            let Some(next) = text[at..].chars().next().filter(|_| found.is_none() || !waiting.is_empty()) else {
+                return found;
+            };
+            at += next.len_utf8();
+            if !waiting.is_empty() {
+                let letter = Letter::new(next, self.ignores_case, self.alphabet);
+                arrived
+                    .extend(waiting.drain(..).filter(|(set, ..)| set.has(&letter)).map(|(_, to, start)| (to, start)));
             }
-            _ => {}
         }
-        items += 1;
     }
-}
-
-fn may_end_range(letter: char) -> bool {
-    letter.is_ascii_alphanumeric() || !letter.is_ascii()
-}
-
-/// How many copies of an atom the quantifier after it takes, if there is one.
-fn repetitions(rest: &mut &str) -> Option<usize> {
-    if !skip(rest, "{") {
-        return Some(if ["*", "+", "?"].iter().any(|sign| skip(rest, sign)) { 2 } else { 1 });
-    }
-    let bounds;
-    (bounds, *rest) = rest.split_once('}')?;
-    let number = |text: &str| text.parse::<usize>().ok().filter(|n| *n <= REPEATS_MAX && !text.starts_with('+'));
-    let (least, most) = bounds.split_once(',').unwrap_or((bounds, ""));
-    let least = number(least)?;
-    if most.is_empty() {
-        Some(least + 1)
-    } else {
-        number(most).filter(|most| *most >= least).map(|most| 2 * most - least + 1)
-    }
-}
-
-fn next(rest: &mut &str) -> Option<char> {
-    rest.chars().next().inspect(|letter| *rest = &rest[letter.len_utf8()..])
-}
-
-fn skip(rest: &mut &str, prefix: &str) -> bool {
-    rest.strip_prefix(prefix).inspect(|after| *rest = after).is_some()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use proptest::prelude::*;
 
     #[test]
-    fn only_what_both_engines_read_alike_is_taken() {
-        assert_eq!(matches(r"^[a-z0-9._-]+@\w+(\.\w{2,})+$", true, "Ana.B@Example.org"), Some(true));
+    fn only_what_postgresql_reads_alike_is_taken() {
+        let address = r"^[a-z0-9._-]+@\w+(\.\w{2,})+$";
+        assert_eq!(matches(address, true, Alphabet::Ascii, "Ana.B@Example.org"), Some(true));
         for pattern in
             ["[B-a]", "[0-z]", "[[:alpha:]]", "[a&&b]", r"\b", "(?i)a", "a*?", "a{256}", "(a{200}){200}", "(a"]
         {
-            assert_eq!(size(pattern), None, "{pattern}");
+            assert_eq!(size(pattern, Alphabet::Ascii), None, "{pattern}");
         }
-    }
-
-    #[test]
-    fn every_pattern_that_is_taken_can_be_matched() {
-        let deepest = "(a|b".repeat(DEPTH_MAX) + &"){0}".repeat(DEPTH_MAX);
-        assert_eq!(matches(&deepest, false, "c"), Some(true));
-        let mut patterns = vec![String::new()];
-        for _ in 0..5 {
-            let longer =
-                |start: &String| Vec::from_iter(r"a(?:)[^-]\&*|".chars().map(|letter| format!("{start}{letter}")));
-            patterns = patterns.iter().flat_map(longer).collect();
-            for pattern in patterns.iter().filter(|pattern| size(pattern).is_some()) {
-                assert!(matches(pattern, true, "a").is_some(), "{pattern}");
-            }
-        }
-    }
-
-    #[test]
-    fn groups_capture_nothing() {
-        assert_eq!(without_captures(r"(a(?:b))\([(\](](c)"), r"(?:a(?:b))\([(\](](?:c)");
     }
 
     #[test]
     fn a_range_may_end_in_a_character_that_unicode_has_yet_to_assign() {
-        assert_eq!(matches("^[à-\u{e0080}]$", false, "é"), Some(true));
+        assert_eq!(matches("^[à-\u{e0080}]$", false, Alphabet::Ascii, "é"), Some(true));
+    }
+
+    /// Says whether the pattern is taken.
+    fn compare_with_released_library(pattern: &str, texts: &[&str]) -> bool {
+        let is_taken = size(pattern, Alphabet::Ascii).is_some();
+        for ignores_case in [false, true].into_iter().filter(|_| is_taken) {
+            let mut builder = regex_lite::RegexBuilder::new(pattern);
+            builder.nest_limit(u32::MAX).dot_matches_new_line(true).case_insensitive(ignores_case);
+            let library = builder.build().unwrap();
+            for text in texts {
+                let found = matches(pattern, ignores_case, Alphabet::Ascii, text);
+                assert_eq!(found, Some(library.is_match(text)), "{pattern:?} {ignores_case} {text:?}");
+            }
+        }
+        is_taken
+    }
+
+    #[test]
+    fn every_short_pattern_matches_as_under_the_released_rules() {
+        let texts = ["", "a", "A", "-", "aa", "&", ":", "^", "]", "é", "ba\n"];
+        assert!(compare_with_released_library(&("(a|b".repeat(16) + &"){0}".repeat(16)), &texts));
+        let mut patterns = vec![String::new()];
+        for _ in 0..5 {
+            let longer =
+                |start: &String| Vec::from_iter(r"a(?:)[^-]\&*|$".chars().map(|letter| format!("{start}{letter}")));
+            patterns = patterns.iter().flat_map(longer).collect();
+            assert!(patterns.iter().filter(|pattern| compare_with_released_library(pattern, &texts)).count() > 0);
+        }
+        let all = Vec::from_iter(('\0'..='\u{2200}').map(String::from));
+        for pattern in [r"\w", r"\W", r"\s", r"\S", r"\d", r"\D", r"[^\w\s]", "[^i-s]", "[A-Z]", "k", "É", "[à-ÿ]", "."]
+        {
+            assert!(compare_with_released_library(pattern, &Vec::from_iter(all.iter().map(String::as_str))));
+        }
+    }
+
+    fn pattern() -> impl Strategy<Value = String> {
+        let atom = r"[abAé. ]|\\[wWsSdD.]|\[\^?-?([abBé^]|a-b|A-Z|à-ÿ|\\[wsd\]-]){1,3}-?\]";
+        let repeated = |atom: BoxedStrategy<String>| (atom, r"([*+?]|\{[0-2](,[23]?)?\})?").prop_map(|(a, b)| a + &b);
+        prop_oneof![5 => repeated(atom.boxed()), 1 => "[$^|]"].prop_recursive(3, 16, 4, move |inner| {
+            let row = prop::collection::vec(inner, 0..4).prop_map(|parts| parts.concat());
+            prop_oneof![row.clone(), repeated(row.prop_map(|row| format!("({row})")).boxed())]
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(3000))]
+        #[test]
+        fn random_patterns_match_as_under_the_released_rules(pattern in pattern(), texts in prop::array::uniform8("[abABéÉ1 .-]{0,5}")) {
+            for pattern in [format!("^({pattern})$"), pattern] {
+                compare_with_released_library(&pattern, &texts.each_ref().map(String::as_str));
+            }
+        }
     }
 }

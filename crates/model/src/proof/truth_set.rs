@@ -114,6 +114,7 @@ fn resembles(bounds: &Bounds, pattern: &str) -> TruthSet {
         return TruthSet::ANYTHING;
     };
     let (prefix, suffices) = like::prefix(pattern);
+    let prefix = prefix.as_bytes();
     TruthSet {
         be_true: greatest >= prefix && (least < prefix || least.starts_with(prefix)),
         be_false: !(suffices && least.starts_with(prefix) && greatest.starts_with(prefix)),

@@ -1,12 +1,14 @@
 //! The part of a schema that only clients read. The state root commits to it, so no server can say what a view means.
 
-use crate::TableId;
+use crate::{Alphabet, TableId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Begins a comment at the end of a view's query, such as `/* sees only 7:4 8:5 */`. Each pair is a table's number and how many
 /// columns it had. Being a comment, it needs no new format, and every client can read the view.
 const WIDTHS_START: &str = " /* sees only";
 const WIDTHS_END: &str = " */";
+/// Begins the query of a view that goes by [`Alphabet::Unicode`]. A query as it was written begins with a token.
+const UNICODE_NOTE: &str = "/* Unicode 14.0 */ ";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Annotations {
@@ -33,6 +35,16 @@ pub struct Comment {
 }
 
 impl View {
+    pub fn new(name: String, columns: Vec<String>, query: &str, alphabet: Alphabet) -> Self {
+        let note = if alphabet == Alphabet::Unicode { UNICODE_NOTE } else { "" };
+        Self { name, columns, query: [note, query].concat() }
+    }
+
+    /// The alphabet that it was declared with, which it keeps under later rules.
+    pub fn alphabet(&self) -> Alphabet {
+        if self.query.starts_with(UNICODE_NOTE) { Alphabet::Unicode } else { Alphabet::Ascii }
+    }
+
     /// Call it before the schema file that has declared the view adds a column to `table`, which has `width` so far.
     pub fn note_width(&mut self, table: TableId, width: usize) {
         if self.noted_width(table).is_none() {

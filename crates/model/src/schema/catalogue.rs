@@ -189,6 +189,9 @@ impl Catalogue {
         if columns.any(is_too_new) {
             return Err(Malformed("catalogue: it has a type or a default that is newer than its rules").into());
         }
+        if tables.iter().flat_map(Table::all_rules).any(|rule| rule.kind.is_newer_than(rules)) {
+            return Err(Malformed("catalogue: it has a constraint that is newer than its rules").into());
+        }
         let mut annotations = Annotations::default();
         if rules.has_annotations && !reader.0.is_empty() {
             annotations = Some(reader.get("catalogue")?)

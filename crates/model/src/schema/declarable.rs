@@ -108,7 +108,7 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
     let kind = |column: &ColumnId| &table.columns[column.index()].kind;
     match rule {
         RuleKind::System => false,
-        RuleKind::NoUpdate | RuleKind::NoDelete | RuleKind::NoUpdateOf(_) => true,
+        RuleKind::NoUpdate | RuleKind::NoDelete | RuleKind::NoUpdateOf(_) | RuleKind::ReadsSessionZone => true,
         RuleKind::OwnedBy(column) => kind(column).is_integer(),
         RuleKind::Check(condition) => is_declarable_check(&[], condition, table),
         RuleKind::TextCheck { derived, condition } => is_declarable_check(derived, condition, table),
@@ -116,6 +116,12 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
             is_declarable_rule(&RuleKind::Unique(columns.clone()), table, tables)
                 && is_column_list(folded)
                 && folded.iter().all(|column| kind(column).is_text())
+        }
+        RuleKind::UniqueIgnoringUnicodeCase { columns, folded } => {
+            is_declarable_rule(&RuleKind::Unique(columns.clone()), table, tables)
+                && !folded.is_empty()
+                && are_distinct(folded.iter().map(|(column, _)| column))
+                && folded.iter().all(|(column, _)| kind(column).is_text())
         }
         RuleKind::Unique(columns) => {
             is_column_list(columns) && table.indexes.iter().any(|index| index.serves(table, columns, &[]))

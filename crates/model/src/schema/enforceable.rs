@@ -3,19 +3,19 @@
 //! Rules are checked on a row as it is written. The hidden columns are the network's to write, and it sets `_until`
 //! later without checking anything. Nor does it check anything when it changes its own tables.
 
-use crate::{ColumnId, Condition, Derived, Figure, Measure, RuleKind, Table, TableId, TextFunction, regex, system};
+use crate::{ColumnId, Condition, Derived, Figure, Measure, RuleKind, Table, TableId, regex, system};
 
 impl RuleKind {
     /// Whether the rule, declared on `table`, uses only declared columns of declared tables.
     pub fn is_enforceable<'a>(&self, table: &Table, parent_of: impl Fn(TableId) -> Option<&'a Table>) -> bool {
         match self {
-            Self::System | Self::NoUpdate | Self::NoDelete => true,
+            Self::System | Self::NoUpdate | Self::NoDelete | Self::ReadsSessionZone => true,
             Self::OwnedBy(column) | Self::NoUpdateOf(column) => table.declares(*column),
             Self::Check(condition) => !reads_version(condition),
             Self::TextCheck { derived, condition } => {
                 let is_sound = |(n, Derived { function, argument }): (usize, &Derived)| {
                     (table.declares(*argument) || (Derived::id(0)..Derived::id(n)).contains(argument))
-                        && !matches!(function, TextFunction::Matches { pattern, .. } if regex::size(pattern).is_none())
+                        && function.pattern().is_none_or(|(pattern, alphabet)| regex::size(pattern, alphabet).is_some())
                 };
                 derived.len() <= Derived::PER_CHECK_MAX
                     && derived.iter().enumerate().all(is_sound)
@@ -23,6 +23,9 @@ impl RuleKind {
             }
             Self::UniqueIgnoringCase { columns, folded } => {
                 table.declares_all(columns) && folded.iter().all(|column| columns.contains(column))
+            }
+            Self::UniqueIgnoringUnicodeCase { columns, folded } => {
+                table.declares_all(columns) && folded.iter().all(|(column, _)| columns.contains(column))
             }
             Self::Unique(columns) => table.declares_all(columns),
             Self::References { columns, parent, parent_columns } => {

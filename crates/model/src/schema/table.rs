@@ -1,7 +1,8 @@
 //! A table: its columns, its indexes and the rules for writing to it.
 
 use crate::{
-    Balance, Cell, Condition, Derived, Era, Key, KeyPart, Layout, Slot, TableId, Term, Type, Value, sorting, wire,
+    Alphabet, Balance, Case, Cell, Condition, Derived, Era, Folding, Key, KeyPart, Layout, Rules, Slot, TableId, Term,
+    Type, Value, sorting, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -98,7 +99,7 @@ pub enum RuleKind {
     Balance(Balance) = 5,
     /// A [`Self::Check`] that also reads the values of text functions.
     TextCheck { derived: Vec<Derived>, condition: Condition } = 6,
-    /// A [`Self::Unique`] that takes a capital letter for a small one in the `folded` columns, which are among the others.
+    /// A [`Self::Unique`] that ignores the case of ASCII letters in the `folded` columns, which are among the others.
     UniqueIgnoringCase { columns: Vec<ColumnId>, folded: Vec<ColumnId> } = 7,
     /// No member may update a row.
     NoUpdate = 8,
@@ -106,6 +107,11 @@ pub enum RuleKind {
     NoDelete = 9,
     /// No UPDATE may set this column, even to the value that it has.
     NoUpdateOf(ColumnId) = 10,
+    /// A [`Self::Unique`] that compares the `folded` columns, which are among the others, in one case of Unicode.
+    UniqueIgnoringUnicodeCase { columns: Vec<ColumnId>, folded: Vec<(ColumnId, Case)> } = 88,
+    /// Says that PostgreSQL would compute the CHECK of the same name in the writer's time zone. Validators compute it in UTC, so
+    /// a client whose session has another zone refuses to write to the table.
+    ReadsSessionZone = 89,
 }
 
 impl Column {
@@ -280,19 +286,61 @@ impl RuleKind {
     /// If the rule needs an index, the columns that it must start with and those that it must summarise.
     pub fn index_columns(&self, table: &Table) -> Option<(Vec<ColumnId>, Vec<ColumnId>)> {
         match self {
-            Self::Unique(columns) | Self::UniqueIgnoringCase { columns, .. } => Some((columns.clone(), Vec::new())),
             Self::Balance(balance) => Some(balance.index_columns(table)),
-            _ => None,
+            _ => Some((self.unique_columns()?.to_vec(), Vec::new())),
         }
     }
 
     pub fn is_unique(&self) -> bool {
-        matches!(self, Self::Unique(_) | Self::UniqueIgnoringCase { .. })
+        self.unique_columns().is_some()
+    }
+
+    /// The columns of a UNIQUE or of a unique index, with those in which it ignores case.
+    pub fn unique_columns(&self) -> Option<&[ColumnId]> {
+        match self {
+            Self::Unique(columns)
+            | Self::UniqueIgnoringCase { columns, .. }
+            | Self::UniqueIgnoringUnicodeCase { columns, .. } => Some(columns),
+            _ => None,
+        }
+    }
+
+    /// The columns in which a unique index ignores case, each with the function by which it compares them.
+    pub fn foldings(&self) -> Vec<(ColumnId, Folding)> {
+        match self {
+            Self::UniqueIgnoringCase { folded, .. } => {
+                folded.iter().map(|&column| (column, Folding(Case::Lower, Alphabet::Ascii))).collect()
+            }
+            Self::UniqueIgnoringUnicodeCase { folded, .. } => {
+                folded.iter().map(|&(column, case)| (column, Folding(case, Alphabet::Unicode))).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether the rule has a tag that came with later rules, so that releases which run `rules` may be unable to decode it.
+    pub fn is_newer_than(&self, rules: &Rules) -> bool {
+        match self {
+            Self::UniqueIgnoringUnicodeCase { .. } => !rules.has_unicode_case,
+            Self::ReadsSessionZone => !rules.marks_checks_that_read_the_zone,
+            Self::TextCheck { derived, .. } => {
+                !rules.has_unicode_case && derived.iter().any(|one| one.function.alphabet() == Some(Alphabet::Unicode))
+            }
+            _ => false,
+        }
     }
 
     /// Whether the rule says only who may write what, so that no stored row can break it.
     pub fn limits_only_writers(&self) -> bool {
-        matches!(self, Self::System | Self::OwnedBy(_) | Self::NoUpdate | Self::NoDelete | Self::NoUpdateOf(_))
+        matches!(
+            self,
+            Self::System
+                | Self::OwnedBy(_)
+                | Self::NoUpdate
+                | Self::NoDelete
+                | Self::NoUpdateOf(_)
+                | Self::ReadsSessionZone
+        )
     }
 }
 

@@ -5,7 +5,8 @@
 //! network and of the whole proposal, so an approval of the id is an approval of exactly those changes on that network.
 
 use crate::{
-    Announcement, Domain, EpochChange, Hash, PublicKey, Quota, Reason, SchemaChange, SecretKey, Signature, digest, wire,
+    Announcement, Domain, EpochChange, Hash, PublicKey, Quota, Reason, Rules, SchemaChange, SchemaEdit, SecretKey,
+    Signature, digest, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, time::Duration};
@@ -88,6 +89,18 @@ pub struct Approval {
 /// The least number that is over two thirds of `members`.
 pub fn supermajority(members: u64) -> u64 {
     members * 2 / 3 + 1
+}
+
+impl Change {
+    /// See [`crate::RuleKind::is_newer_than`].
+    pub(crate) fn has_constraint_newer_than(&self, rules: &Rules) -> bool {
+        let Self::Schema(change) = self else { return false };
+        change.edits.iter().any(|edit| match edit {
+            SchemaEdit::CreateTable { table, .. } => table.all_rules().any(|rule| rule.kind.is_newer_than(rules)),
+            SchemaEdit::AddRule { rule, .. } => rule.kind.is_newer_than(rules),
+            _ => false,
+        })
+    }
 }
 
 impl Proposal {

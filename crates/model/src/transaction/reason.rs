@@ -7,6 +7,7 @@
 //! name is its code, so none may be renamed.
 
 mod fields;
+mod withholding;
 
 pub use fields::{Columns, Comparands, Constraint, Name, Sample};
 

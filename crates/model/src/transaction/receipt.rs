@@ -1,8 +1,8 @@
 //! The row that every included transaction leaves. It stops replays, and proves how the transaction ended.
 
 use crate::{
-    Cell, ColumnId, Condition, Hash, Moment, Order, PublicKey, Query, Reason, Rows, Scan, Timestamp, TransactionId,
-    Value, Version, reason::Name, row, system::receipts, wire,
+    Cell, ColumnId, Condition, Hash, Moment, Order, PublicKey, Query, Reason, Rows, Scan, SignedTransaction, Timestamp,
+    TransactionId, Value, Version, reason::Name, row, system::receipts, wire,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +35,13 @@ impl Ending {
                 Self::Aborted(Reason::GuardFailed { found })
             }
             other => other,
+        }
+    }
+
+    /// Puts back the text that the receipt of `transaction` withholds. See [`Reason::restore_text`].
+    pub fn restore_text(&mut self, transaction: &SignedTransaction) {
+        if let Self::Aborted(reason) | Self::Rejected(reason) = self {
+            reason.restore_text(&transaction.transaction());
         }
     }
 

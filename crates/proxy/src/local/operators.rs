@@ -6,7 +6,7 @@ use super::{
     value::Value,
 };
 use crate::problem::{Checked, Problem};
-use troth_model::{Operator, Scalar, like, regex};
+use troth_model::{Alphabet, Case, Folding, Operator, Scalar, like, regex};
 
 /// What it costs to compile one.
 const REGEX_STEPS: usize = 100;
@@ -58,9 +58,12 @@ impl Runtime {
             ("||", ..) => self.builtin("||", &[left.text().into(), right.text().into()])?,
             ("~" | "!~" | "~*" | "!~*", Value::Text(text), Value::Text(pattern)) => {
                 let unknown = || Problem::new("2201B", "this regular expression is not understood");
-                self.charge(REGEX_STEPS + regex::size(pattern).ok_or_else(unknown)? * text.len() / 64)?;
-                (regex::matches(pattern, sign.ends_with('*'), text).ok_or_else(unknown)? != sign.starts_with('!'))
-                    .into()
+                self.charge(
+                    REGEX_STEPS + regex::size(pattern, Alphabet::Unicode).ok_or_else(unknown)? * text.len() / 64,
+                )?;
+                (regex::matches(pattern, sign.ends_with('*'), Alphabet::Unicode, text).ok_or_else(unknown)?
+                    != sign.starts_with('!'))
+                .into()
             }
             _ => return Err(Problem::unsupported(format!("the operator {sign}"))),
         })
@@ -86,7 +89,7 @@ impl Runtime {
             pattern.ok_or_else(|| Problem::new("22025", "an escape is one character, and cannot end a pattern"))?;
         // At worst, all of the pattern is tried at each place in the text.
         self.charge(pattern.len().saturating_mul(text.len()) / 64)?;
-        let fold = |text: String| if ignores_case { text.to_ascii_lowercase() } else { text };
+        let fold = |text: String| if ignores_case { Folding(Case::Lower, Alphabet::Unicode).text(&text) } else { text };
         Ok(like::matches(&fold(pattern), fold(text).as_bytes()).into())
     }
 }

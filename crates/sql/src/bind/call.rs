@@ -1,6 +1,6 @@
 //! Calls. This has the functions that scans can evaluate, and passes all others on.
 
-use troth_model::{Operator, Period, TextFunction, Version};
+use troth_model::{Operator, Period, TextFunction, Type, Version};
 
 use super::arithmetic::integer;
 use super::unix_time::is_unix_time;
@@ -34,6 +34,7 @@ impl Binder<'_> {
                 let typed = self.typed(time)?;
                 self.start_of(period, typed, time)
             }
+            ("date_trunc" | "timezone", _, _) if let Some(typed) = self.in_utc(name, arguments, span)? => Ok(typed),
             (_, [], _) if generated::is_generated(name) => self.generated(name, span),
             (_, [text], _)
                 if let Some((_, function)) = TextFunction::NAMED.into_iter().find(|(known, _)| *known == name) =>
@@ -46,6 +47,32 @@ impl Binder<'_> {
             }
             _ => self.function(name, arguments, span),
         }
+    }
+
+    /// `time AT TIME ZONE 'UTC'` or `date_trunc(unit, time, 'UTC')`, if the call is one of those.
+    #[inline(never)]
+    fn in_utc(&mut self, name: &str, arguments: &[Expr], span: Span) -> Checked<Option<Typed>> {
+        let text = |text: &str| (Formula::Constant(text.into()), Kind::TEXT);
+        let local = Kind::Of(Type::TimeWithoutZone);
+        Ok(Some(match (name, arguments) {
+            ("timezone", [zone, time]) if self.names_utc(zone, time)? => match self.typed(time)? {
+                (time, Kind::TIME) if !time.is_constant() => (time, local),
+                (time, kind) if kind == local && !time.is_constant() => (time, Kind::TIME),
+                other => self.builtin(name, vec![text("UTC"), other], span)?,
+            },
+            ("date_trunc", [unit, time, zone])
+                if self.names_utc(zone, time)?
+                    && let Formula::Constant(Operand::Bytes(unit)) = self.of_kind(unit, &Kind::TEXT)?
+                    && let unit = String::from_utf8_lossy(&unit)
+                    && let Some(period) = period::named(&unit) =>
+            {
+                match self.typed(time)? {
+                    (time, Kind::TIME) if !time.is_constant() => (Formula::StartOf(period, time.into()), Kind::TIME),
+                    other => self.builtin(name, vec![text(&unit), other, text("UTC")], span)?,
+                }
+            }
+            _ => return Ok(None),
+        }))
     }
 
     /// An integer that is no wider than `widest`.

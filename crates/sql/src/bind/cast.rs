@@ -28,10 +28,15 @@ impl Binder<'_> {
             typed => typed,
         };
         self.refuse_unquoted_date(value, &typed, &target)?;
+        // A typed literal needs no conversion, which keeps that out of a browser's first download.
+        if typed.1 == target && to.modifiers.is_empty() && !target.is_char() {
+            return Ok(typed);
+        }
         self.converted(typed, target, &to.modifiers, value.span)
     }
 
     /// `modifiers` are the numbers in brackets after the type's name.
+    #[inline(never)]
     pub(super) fn converted(&self, mut typed: Typed, target: Kind, modifiers: &[u32], span: Span) -> Checked<Typed> {
         self.check_conversion(&typed, &target, span)?;
         if typed.1 != target

@@ -84,6 +84,7 @@ impl Binder<'_> {
     #[inline(never)]
     pub(super) fn builtin(&mut self, name: &str, arguments: Vec<Typed>, span: Span) -> Checked<Typed> {
         let builtin = signature(name, &Vec::from_iter(arguments.iter().map(|(_, kind)| Some(kind))), span)?;
+        let builtin = builtin.within(self.alphabet);
         let mut parts = Vec::new();
         for (typed, class) in arguments.into_iter().zip(builtin.parameters) {
             self.check_conversion(&typed, &class.kind(), span)?;

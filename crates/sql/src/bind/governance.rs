@@ -21,7 +21,7 @@ impl Binder<'_> {
         let statement = match written {
             syntax::Governance::Propose { title, others, schema, span } => {
                 let mut changes = others.clone();
-                let change = schema_change(schema, catalogue, *span)?;
+                let change = schema_change(schema, catalogue, self.zone, *span)?;
                 changes.extend((!change.edits.is_empty()).then_some(Change::Schema(change)));
                 let title = Kind::TEXT.show(self.constant(title, &Kind::TEXT)?).to_string();
                 Proposal::check(&title, &changes).map_err(|reason| {

@@ -1,6 +1,6 @@
 //! Text functions, LIKE and regular expressions.
 
-use troth_model::{Datum, Derived, RuleKind, TextFunction, Type, like, regex};
+use troth_model::{Case, Datum, Derived, Folding, RuleKind, TextFunction, Type, like, regex};
 
 use super::group::place_of;
 use super::value::{Typed, mismatch};
@@ -27,10 +27,11 @@ impl Binder<'_> {
 
     #[inline(never)]
     pub(super) fn text_function(&mut self, function: TextFunction, argument: &Expr) -> Checked<Typed> {
+        let function = function.within(self.alphabet);
         let (mut text, kind) = self.value(argument, &Kind::TEXT)?;
         match kind {
             Kind::Of(Type::Char { length })
-                if matches!(function, TextFunction::OctetLength | TextFunction::Matches { .. }) =>
+                if function == TextFunction::OctetLength || function.pattern().is_some() =>
             {
                 let length = length.try_into().map_err(|_| mismatch(argument.span, &kind, &Kind::TEXT))?;
                 text = Formula::Text(TextFunction::Pad(length), text.into());
@@ -39,10 +40,10 @@ impl Binder<'_> {
             _ => return Err(mismatch(argument.span, &kind, &Kind::TEXT)),
         }
         // A constant is matched here and now.
-        if let (TextFunction::Matches { pattern, .. }, Ok(Operand::Bytes(bytes))) =
-            (&function, text.evaluate(&[] as &[Operand]))
+        if let (Some((pattern, alphabet)), Ok(Operand::Bytes(bytes))) =
+            (function.pattern(), text.evaluate(&[] as &[Operand]))
         {
-            self.charge(bytes.len().saturating_mul(regex::size(pattern).unwrap_or(0)) / 128, argument.span)?;
+            self.charge(bytes.len().saturating_mul(regex::size(pattern, alphabet).unwrap_or(0)) / 128, argument.span)?;
         }
         let kind = Kind::Of(function.result());
         Ok((Formula::Text(function, text.into()), kind))
@@ -60,7 +61,10 @@ impl Binder<'_> {
         if !matches!(kind, Kind::Of(Type::Text { .. } | Type::Enum { .. } | Type::Char { .. })) {
             return Err(mismatch(value.span, &kind, &Kind::TEXT));
         }
-        let lowered = |text: Formula| if ignores_case { Formula::Text(TextFunction::Lower, text.into()) } else { text };
+        let alphabet = self.alphabet;
+        let lowered = |text: Formula| {
+            if ignores_case { Formula::Text(TextFunction::Lower.within(alphabet), text.into()) } else { text }
+        };
         if let (varying, Kind::Of(Type::Text { .. })) = self.value(pattern, &Kind::TEXT)?
             && kind.is_text()
             && !varying.is_constant()
@@ -82,7 +86,7 @@ impl Binder<'_> {
                 .mistake("this pattern's escape is wrong", "an escape is one character, and another must follow it")
                 .of(ErrorKind::InvalidEscape)
         })?;
-        let fold = |text: &str| if ignores_case { text.to_ascii_lowercase() } else { text.to_owned() };
+        let fold = |text: &str| if ignores_case { Folding(Case::Lower, alphabet).text(text) } else { text.to_owned() };
         let pattern = fold(&pattern);
         if kind.is_char() {
             chars::check_pattern(&pattern, value.span)?;
@@ -109,7 +113,7 @@ impl Binder<'_> {
             return Ok(Formula::In(self.text_function(TextFunction::Lower, text)?.0.into(), vec![Operand::Null]));
         };
         let pattern = String::from_utf8_lossy(&pattern).into_owned();
-        let Some(size) = regex::size(&pattern) else {
+        let Some(size) = regex::size(&pattern, self.alphabet) else {
             let hint = r"use letters, . [a-z] \d \s \w ( | ) ^ $ and the repetitions * + ? {m,n}, and keep it short";
             return Err(written
                 .span

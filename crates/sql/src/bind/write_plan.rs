@@ -179,7 +179,7 @@ fn arbiters(target: &ConflictTarget, table: &Table, span: Span) -> Checked<Vec<V
     for rule in table.rules.iter().chain(table.unchecked_rules.iter().filter(is_enforced)) {
         match (&rule.kind, target) {
             (RuleKind::Unique(columns), _) => keys.push((&rule.name, columns)),
-            (RuleKind::UniqueIgnoringCase { .. }, ConflictTarget::Any) => {
+            (kind, ConflictTarget::Any) if kind.is_unique() => {
                 let problem = format!("ON CONFLICT cannot use `{}`, which ignores letter case", rule.name);
                 return Err(span.mistake(problem, "name the columns of another key").of(ErrorKind::Unsupported));
             }

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use md5::{Digest, Md5};
+use troth_model::Alphabet::{self, Ascii, Unicode};
 use troth_model::{Cell, TextFunction, like, regex};
 
 use super::Class::{Boolean, Bytes, Integer, Text};
@@ -19,7 +20,7 @@ pub static ALL: &[Builtin] = &[
     define("right", &[Text, Integer], Text, |a| {
         Ok(if a[1].int()? == 0 { "" } else { cut(a[0].text()?, -a[1].int()?).1 }.into())
     }),
-    define("substring", &[Text, Text], Text, first_match),
+    define("substring", &[Text, Text], Text, |a| first_match(a, Unicode)),
     define("substring", &[Text, Text, Text], Text, |_| Err(unsupported("SIMILAR patterns are not supported"))),
     define("substring substr", &[Text, Integer], Text, substring),
     define("substring substr", &[Text, Integer, Integer], Text, substring),
@@ -36,7 +37,7 @@ pub static ALL: &[Builtin] = &[
         let (text, times) = (a[0].text()?, a[1].int()?.max(0) as usize);
         check_length(text.len().saturating_mul(times)).map(|()| text.repeat(times).into())
     }),
-    define("initcap", &[Text], Text, initcap),
+    define("initcap", &[Text], Text, |a| Ok(Unicode.capitalize(a[0].text()?).into())),
     define("btrim", &[Text, Text], Text, |a| Ok(a[0].text()?.trim_matches(&*letters(a, 1)?).into())),
     define("ltrim", &[Text, Text], Text, |a| Ok(a[0].text()?.trim_start_matches(&*letters(a, 1)?).into())),
     define("rtrim", &[Text, Text], Text, |a| Ok(a[0].text()?.trim_end_matches(&*letters(a, 1)?).into())),
@@ -55,8 +56,8 @@ pub static ALL: &[Builtin] = &[
         "hex" => check_length(2 * a[0].bytes()?.len()).and(Ok(hex::encode(a[0].bytes()?).into())),
         _ => Err(unsupported("bytes can be encoded only as 'hex'")),
     }),
-    define("regexp_replace", &[Text, Text, Text], Text, regexp_replace),
-    define("regexp_replace", &[Text, Text, Text, Text], Text, regexp_replace),
+    define("regexp_replace", &[Text, Text, Text], Text, |a| regexp_replace(a, Unicode)),
+    define("regexp_replace", &[Text, Text, Text, Text], Text, |a| regexp_replace(a, Unicode)),
     define("#like", &[Text, Text], Boolean, |a| {
         check_search(&a[0], &a[1])?;
         let pattern = a[1].text()?;
@@ -65,6 +66,14 @@ pub static ALL: &[Builtin] = &[
         }
         Ok(Some(like::matches(pattern, a[0].bytes()?)).into())
     }),
+];
+
+/// What old views and saved answers mean by the functions that depend on the alphabet.
+pub static IN_ASCII: &[Builtin] = &[
+    define("#substring", &[Text, Text], Text, |a| first_match(a, Ascii)),
+    define("#initcap", &[Text], Text, |a| Ok(Ascii.capitalize(a[0].text()?).into())),
+    define("#regexp_replace", &[Text, Text, Text], Text, |a| regexp_replace(a, Ascii)),
+    define("#regexp_replace", &[Text, Text, Text, Text], Text, |a| regexp_replace(a, Ascii)),
 ];
 
 fn shared_with_servers(function: TextFunction, a: &[Operand]) -> Computed {
@@ -131,14 +140,6 @@ fn translate(a: &[Operand]) -> Computed {
     Ok(String::from_iter(a[0].text()?.chars().filter_map(changed)).into())
 }
 
-fn initcap(a: &[Operand]) -> Computed {
-    let mut text = a[0].bytes()?.to_ascii_lowercase();
-    text.split_mut(|byte| !byte.is_ascii_alphanumeric())
-        .filter_map(<[u8]>::first_mut)
-        .for_each(u8::make_ascii_uppercase);
-    Ok(Operand::Bytes(text))
-}
-
 /// The text, cut to the length that is wanted, and what fills it up.
 fn padding(a: &[Operand]) -> Computed<(&str, String)> {
     let (length, fill) = (a[1].int()?.max(0), a.get(2).map_or(Ok(" "), Operand::text)?);
@@ -152,47 +153,48 @@ fn md5(a: &[Operand]) -> Computed {
 }
 
 /// The last few patterns are kept, since compiling one takes longer than matching a row.
-fn compiled(pattern: &str, ignores_case: bool) -> Computed<Rc<regex::Regex>> {
-    thread_local!(static RECENT: RefCell<Vec<(String, bool, Rc<regex::Regex>)>> = const { RefCell::new(Vec::new()) });
+fn compiled(pattern: &str, ignores_case: bool, alphabet: Alphabet) -> Computed<Rc<regex::Regex>> {
+    type Recent = Vec<(String, (bool, Alphabet), Rc<regex::Regex>)>;
+    thread_local!(static RECENT: RefCell<Recent> = const { RefCell::new(Vec::new()) });
+    let options = (ignores_case, alphabet);
     RECENT.with_borrow_mut(|recent| {
-        if let Some((.., known)) =
-            recent.iter().find(|(known, ignored, _)| known == pattern && *ignored == ignores_case)
-        {
+        if let Some((.., known)) = recent.iter().find(|(known, own, _)| known == pattern && *own == options) {
             return Ok(known.clone());
         }
         recent.truncate(7);
-        recent.insert(0, (pattern.into(), ignores_case, without_choices(pattern, ignores_case)?.into()));
+        recent.insert(0, (pattern.into(), options, without_choices(pattern, ignores_case, alphabet)?.into()));
         Ok(recent[0].2.clone())
     })
 }
 
-/// PostgreSQL takes the longest match, and the library the first. They agree if the pattern leaves no such choice.
-fn without_choices(pattern: &str, ignores_case: bool) -> Computed<regex::Regex> {
+/// With a choice, as in `a|a*b`, each of many short matches could take a search to the end of the text.
+fn without_choices(pattern: &str, ignores_case: bool, alphabet: Alphabet) -> Computed<regex::Regex> {
     let repetitions = pattern.matches(['*', '+', '?', '{']).count();
     let has_choice =
         pattern.contains('|') || repetitions > 1 || [")*", ")+", ")?", "){"].iter().any(|end| pattern.contains(end));
-    let compiled = regex::compile(pattern, ignores_case).filter(|_| !has_choice);
+    let compiled = regex::Regex::new(pattern, ignores_case, alphabet).filter(|_| !has_choice);
     compiled
         .ok_or(unsupported("this regular expression may have no `|`, and only one repetition, of a single character"))
 }
 
-fn first_match(a: &[Operand]) -> Computed {
+fn first_match(a: &[Operand], alphabet: Alphabet) -> Computed {
     if a[1].text()?.contains('(') {
         return Err(unsupported("a substring's regular expression may have no brackets"));
     }
-    Ok(compiled(a[1].text()?, false)?.find(a[0].text()?).map_or(Operand::Null, |found| found.as_str().into()))
+    let text = a[0].text()?;
+    Ok(compiled(a[1].text()?, false, alphabet)?.find(text, 0).map_or(Operand::Null, |found| text[found].into()))
 }
 
-fn regexp_replace(a: &[Operand]) -> Computed {
+fn regexp_replace(a: &[Operand], alphabet: Alphabet) -> Computed {
     let (text, flags) = (a[0].text()?, a.get(3).map_or(Ok(""), Operand::text)?);
     if a[2].text()?.contains('\\') || flags.contains(|flag| flag != 'g' && flag != 'i') {
         return Err(unsupported("a replacement may have no backslash, and no flags but g and i"));
     }
-    let pattern = compiled(a[1].text()?, flags.contains('i'))?;
+    let pattern = compiled(a[1].text()?, flags.contains('i'), alphabet)?;
     let (mut kept, mut end, mut next) = (Vec::new(), 0, Some(0));
-    while let Some(found) = next.and_then(|start| pattern.find_at(text, start)) {
-        kept.push(&text.as_bytes()[end..found.start()]);
-        end = found.end();
+    while let Some(found) = next.and_then(|start| pattern.find(text, start)) {
+        kept.push(&text.as_bytes()[end..found.start]);
+        end = found.end;
         let step = if found.is_empty() { text[end..].chars().next().map(char::len_utf8) } else { Some(0) };
         next = step.map(|step| end + step).filter(|_| flags.contains('g'));
     }

@@ -18,7 +18,7 @@ impl Schema {
         let catalogue = self.clone().finish();
         let columns = bind::columns_of_view(self.binder(self.rules), query, &catalogue)
             .map_err(|mistake| mistake.shifted(start))?;
-        self.annotations.views.push(View { name: name.text.clone(), columns, query: query.into() });
+        self.annotations.views.push(View::new(name.text.clone(), columns, query, self.rules.alphabet()));
         Ok(())
     }
 

@@ -6,6 +6,7 @@ use troth_model::{
 };
 
 use super::{Schema, fresh_name, is_named, refuse_system_name, table, taken};
+use crate::Zone;
 use crate::bind::{find_column, find_table};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{
@@ -13,7 +14,12 @@ use crate::syntax::{
 };
 
 /// `span` is that of the whole proposal.
-pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Span) -> Checked<SchemaChange> {
+pub fn schema_change(
+    written: &SchemaStatements,
+    catalogue: &Catalogue,
+    zone: Zone,
+    span: Span,
+) -> Checked<SchemaChange> {
     let old = catalogue.tables();
     let columns = old.iter().flat_map(Table::declared);
     let enumerations =
@@ -24,6 +30,7 @@ pub fn schema_change(written: &SchemaStatements, catalogue: &Catalogue, span: Sp
         enumerations,
         annotations: catalogue.annotations().clone(),
         is_proposal: true,
+        zone,
     };
 
     // SQL makes no difference between the rules that are checked and those that are not yet.

@@ -3,6 +3,7 @@
 use troth_model::{Balance, ColumnId, KeyPart, RuleKind, Rules, Table, TableId, Term, Type};
 
 use super::{Schema, fresh_name, refuse_system_name, taken};
+use crate::Zone;
 use crate::bind::{find_column, find_columns, find_table};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{AlterTable, Constraint, Name, Rule};
@@ -31,7 +32,7 @@ impl Schema {
 
     pub(super) fn constrain(&self, id: TableId, table: &mut Table, constraint: &Constraint) -> Checked<()> {
         let Constraint { name, rule, span } = constraint;
-        let (kinds, columns, suffix) = match rule {
+        let (mut kinds, columns, suffix) = match rule {
             Rule::PrimaryKey { .. } | Rule::Nullable(_, false) | Rule::Identity(_) | Rule::NewColumn(_) => {
                 return Ok(());
             }
@@ -108,6 +109,9 @@ impl Schema {
                 (vec![RuleKind::OwnedBy(column)], vec![column], "owner")
             }
         };
+        if self.rules.marks_checks_that_read_the_zone && self.reads_session_zone(rule, table, &columns) {
+            kinds.push(RuleKind::ReadsSessionZone);
+        }
         kinds.iter().try_for_each(|kind| self.check_enforceable(kind, table, *span))?;
         if table.rules.len() + kinds.len() > RULES_MAX {
             return Err(span.mistake(format!("a table has at most {RULES_MAX} constraints"), "declare fewer"));
@@ -120,6 +124,19 @@ impl Schema {
         };
         table.rules.extend(kinds.into_iter().map(|kind| troth_model::Rule { name: name.clone(), kind }));
         Ok(())
+    }
+
+    /// Whether a constraint that has been bound in UTC would be refused in another time zone.
+    fn reads_session_zone(&self, rule: &Rule, table: &Table, columns: &[ColumnId]) -> bool {
+        let mut binder = self.binder(self.rules).in_zones(Zone::Utc, Zone::Other);
+        match rule {
+            Rule::Check(condition) => {
+                binder.see(&table.name, table);
+                binder.check(condition).is_err()
+            }
+            Rule::ForEach { check, .. } => binder.balances(table, columns, check).is_err(),
+            _ => false,
+        }
     }
 
     pub(super) fn check_enforceable(&self, rule: &RuleKind, table: &Table, span: Span) -> Checked<()> {

@@ -1,6 +1,6 @@
 //! An index's key: from syntax to parts, and back to text for people to read.
 
-use troth_model::{KeyPart, Table, Term, Type};
+use troth_model::{Case, KeyPart, Table, Term, Type};
 
 use crate::bind::Binder;
 use crate::error::Checked;
@@ -11,9 +11,13 @@ use crate::{Formula, Kind, grammar};
 
 pub const PARTS_MAX: usize = KeyPart::PER_KEY_MAX;
 
-/// The argument of `lower()` or `upper()`, if that is what the part is.
-pub fn folded(written: &Expr) -> Option<&Expr> {
-    if let Some(("lower" | "upper", [text])) = called(written) { Some(text) } else { None }
+/// The case and the argument of `lower()` or `upper()`, if that is what the part is.
+pub fn folded(written: &Expr) -> Option<(Case, &Expr)> {
+    match called(written)? {
+        ("lower", [text]) => Some((Case::Lower, text)),
+        ("upper", [text]) => Some((Case::Upper, text)),
+        _ => None,
+    }
 }
 
 /// An index on `lower(name)` is in the order of `name`, since summaries bound only the values of columns.
@@ -23,7 +27,7 @@ pub fn parts(written: &[Expr], table: &Table) -> Checked<Vec<KeyPart>> {
     }
     let part = |written: &Expr| match called(written) {
         Some(("interleave", [first, second])) => Ok(KeyPart::Interleave(axis(first, table)?, axis(second, table)?)),
-        _ if let Some(text) = folded(written) => match term(text, table)? {
+        _ if let Some((_, text)) = folded(written) => match term(text, table)? {
             Term::Column(column) if table.columns[column.index()].kind.is_text() => {
                 Ok(KeyPart::One(Term::Column(column)))
             }

@@ -83,7 +83,7 @@ impl Schema {
     }
 
     fn make_identity(&self, table: &mut Table, name: &Name) -> Checked<()> {
-        Binder::under(self.rules).require_generated_values(name.span)?;
+        Binder::under(self.rules, self.rules.alphabet()).require_generated_values(name.span)?;
         let place = find_column(table, name)?.index();
         let column = &mut table.columns[place];
         if !column.kind.is_integer() {

@@ -102,7 +102,7 @@ fn for_each_dependency(
                 link((parent_columns, false), (columns, false));
             }
             RuleKind::Unique(columns) => link((columns, false), (columns, true)),
-            RuleKind::UniqueIgnoringCase { columns, .. } => {
+            RuleKind::UniqueIgnoringCase { columns, .. } | RuleKind::UniqueIgnoringUnicodeCase { columns, .. } => {
                 has_unknown_dependency |= (0..steps.len()).any(|n| changed(n, columns, false).is_some());
             }
             _ => {}

@@ -13,6 +13,7 @@ mod history;
 mod hostile_keys;
 mod known_issues;
 mod language;
+mod letters;
 mod meaning;
 mod pages;
 mod planned_writes;
@@ -22,10 +23,14 @@ mod text;
 mod transactions;
 mod types;
 mod views;
+mod zones;
 
-use troth_database::Budget;
-use troth_model::{Datum, Ending};
+use std::sync::Arc;
+
+use troth_database::{Budget, StateBuilder};
+use troth_model::{Catalogue, Datum, Ending, Quota};
 use troth_testkit::TestChain;
+use troth_trie::MemoryStore;
 use troth_verify::{Answer, AnswerBudget};
 
 /// So little that even a handful of rows comes in several pieces.
@@ -33,6 +38,14 @@ const STINGY: Budget = Budget { nodes: 12, bytes: 1 << 20 };
 
 fn commit(test_chain: &mut TestChain, member: u8, sql: &str) {
     assert_eq!(test_chain.write(member, sql), Ending::Committed, "{sql}");
+}
+
+/// A network that takes proposals.
+fn governed(catalogue: Catalogue) -> TestChain {
+    let store = Arc::new(MemoryStore::default());
+    let add_quotas = |genesis: &mut StateBuilder| genesis.add_quotas(|_| Quota::UNREACHABLE);
+    TestChain::found(catalogue.with_quotas_and_governance(), store, &std::env::temp_dir(), 64 << 20, add_quotas)
+        .unwrap()
 }
 
 fn begin(test_chain: &TestChain, sql: &str) -> Answer {

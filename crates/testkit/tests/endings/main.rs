@@ -6,6 +6,7 @@
 
 mod governed;
 mod history;
+mod withheld;
 
 use history::History;
 use std::collections::BTreeSet;

@@ -5,6 +5,7 @@ mod by_hand;
 mod copy;
 mod interpreter;
 mod known_issues;
+mod locales;
 mod old_catalogues;
 mod scripts;
 mod settings;

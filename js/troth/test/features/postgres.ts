@@ -23,7 +23,11 @@ export async function startPostgres() {
   if (user) chownSync(cwd, user.uid, user.gid);
   const folders = existsSync(DEBIAN) ? readdirSync(DEBIAN).map((version) => `${DEBIAN}/${version}/bin`) : [];
   const options = { cwd, ...user, env: { PATH: [process.env.PATH, ...folders].join(":") } };
-  execFileSync("initdb", "-D data -U postgres -A trust -E UTF8 --no-locale --no-sync".split(" "), options);
+  execFileSync(
+    "initdb",
+    "-D data -U postgres -A trust -E UTF8 --no-locale --lc-ctype=C.utf8 --no-sync".split(" "),
+    options,
+  );
   const args = ["-D", "data", "-k", cwd, "-p", "5432", "-c", "listen_addresses=", "-c", "fsync=off"];
   const server = spawn("postgres", args, { ...options, stdio: "ignore" });
   const ended = once(server, "exit");

@@ -26,23 +26,30 @@ pub struct Constraint {
 
 /// A value with its type. Text and bytes keep only their start, so text may end within a character.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Sample {
-    Null,
-    Integer(i128),
-    Boolean(bool),
-    Time(i64),
+    Null = 0,
+    Integer(i128) = 1,
+    Boolean(bool) = 2,
+    Time(i64) = 3,
     /// Text, an enumeration's label, or the text of a date, a UUID or a time with decimal places.
-    Text(Vec<u8>),
-    Bytes(Vec<u8>),
+    Text(Vec<u8>) = 4,
+    Bytes(Vec<u8>) = 5,
     Decimal {
         digits: i128,
         scale: u8,
-    },
+    } = 6,
+    /// Text or bytes that a receipt may not keep. `place` counts the texts before it in the transaction, if that has it.
+    Withheld {
+        place: Option<u32>,
+        is_binary: bool,
+    } = 88,
 }
 
 /// What a row holds in some of its columns. It shows as `id = 7 and kind = gift`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Columns(Vec<(Name, Sample)>);
+pub struct Columns(pub(super) Vec<(Name, Sample)>);
 
 /// What the two sides of a comparison came to.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -93,6 +100,10 @@ impl Sample {
         }
     }
 
+    pub(super) fn of_bytes(bytes: &[u8], is_binary: bool) -> Self {
+        if is_binary { Self::Bytes(start(bytes, BINARY_BYTES_MAX)) } else { Self::Text(start(bytes, TEXT_BYTES_MAX)) }
+    }
+
     fn new(kind: &Type, cell: Cell) -> Self {
         match (kind, cell) {
             (Type::Boolean, Cell::Int(n)) => Self::Boolean(n != 0),
@@ -104,7 +115,7 @@ impl Sample {
             (Type::Enum { labels, .. }, Cell::Int(n)) if kind.admits(cell) => {
                 Scalar::Bytes(labels[n as usize].as_bytes()).into()
             }
-            (Type::Bytes, Cell::Bytes(bytes)) => Self::Bytes(start(bytes, BINARY_BYTES_MAX)),
+            (Type::Bytes, Cell::Bytes(bytes)) => Self::of_bytes(bytes, true),
             _ => Scalar::from(cell).into(),
         }
     }
@@ -115,7 +126,7 @@ impl From<Scalar<'_>> for Sample {
         match scalar {
             Scalar::Null => Self::Null,
             Scalar::Int(n) => Self::Integer(n),
-            Scalar::Bytes(bytes) => Self::Text(start(bytes, TEXT_BYTES_MAX)),
+            Scalar::Bytes(bytes) => Self::of_bytes(bytes, false),
         }
     }
 }
@@ -156,6 +167,7 @@ impl fmt::Display for Sample {
             &Self::Decimal { digits, scale } => Decimal { digits, scale }.fmt(f),
             Self::Text(bytes) => write!(f, "{:.40}", String::from_utf8_lossy(bytes)),
             Self::Bytes(bytes) => write!(f, "\\x{}", hex::encode(bytes)),
+            Self::Withheld { .. } => f.write_str("(withheld)"),
         }
     }
 }

@@ -238,7 +238,9 @@ impl<'a> Binder<'a> {
         let mentions = mem::replace(&mut self.nesting().mentions, own_mentions);
         let outer_view = self.nesting().view.replace(view);
         let was_frozen = mem::replace(&mut self.is_frozen, true);
+        let outer_alphabet = mem::replace(&mut self.alphabet, view.alphabet());
         let mut bound = self.uncorrelated(&mut |this| this.query(&select))?;
+        self.alphabet = outer_alphabet;
         self.is_frozen = was_frozen;
         let nesting = self.nesting();
         let own_mentions = mem::replace(&mut nesting.mentions, mentions);

@@ -28,7 +28,7 @@ impl Server {
         // A socket's path must be short, and the user that runs the server must be able to reach it.
         let folder = TempDir::with_prefix_in("troth-oracle-", "/tmp").unwrap();
         let command = |program| postgres::command(program, folder.path()).unwrap_or_else(|error| panic!("{error}"));
-        let options = ["-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync"];
+        let options = ["-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "--lc-ctype=C.utf8", "--no-sync"];
         let made = command("initdb").args(options).output().unwrap();
         assert!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
         let mut server = command("postgres");
