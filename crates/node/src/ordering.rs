@@ -185,7 +185,7 @@ impl Orderer {
         now: Timestamp,
         excluded: Option<&BTreeSet<TransactionId>>,
     ) -> Digested<Block> {
-        let time = now.max(parent.head().time.after(Duration::from_millis(1)));
+        let time = now.max(parent.head().time.after(Duration::from_millis(1))).past_whole_second();
         let boundary = self.0.terms.boundary_after(parent);
         let excluded =
             excluded.filter(|_| boundary != Some(Boundary::Closing) && !self.is_void(parent.head().height.next()));

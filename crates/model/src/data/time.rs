@@ -41,6 +41,13 @@ impl Timestamp {
         self.0.saturating_mul(1000).saturating_add(u64::from(self.0.is_multiple_of(1000)))
     }
 
+    /// The date that a leader gives a block at this time. It is no whole second, so it stays exact for `AS OF` in a program that
+    /// keeps only milliseconds. Validators do not insist on this, and [`Self::exact_micros`] covers the other blocks.
+    #[must_use]
+    pub fn past_whole_second(self) -> Self {
+        Self(self.0.saturating_add(u64::from(self.0.is_multiple_of(1000))))
+    }
+
     #[must_use]
     pub fn after(self, wait: Duration) -> Self {
         Self(self.0.saturating_add(wait.as_millis().try_into().unwrap_or(u64::MAX)))

@@ -5,7 +5,7 @@
 
 use super::change::drop_index;
 use crate::{
-    Catalogue, Cell, Condition, IndexState, Malformed, Reason, RuleKind, Table, TableId, row,
+    Catalogue, Cell, Condition, IndexState, Malformed, Reason, Table, TableId, row,
     system::jobs::{CURSOR, DETAIL, KIND, NUMBER, ROWS_DONE, ROWS_TOTAL, STATUS, SUBJECT, TABLE_NAME},
     wire,
 };
@@ -132,7 +132,6 @@ impl Job {
                     table.unchecked_rules.iter().any(|rule| rule.name == self.name && rule.kind.is_unique());
                 let checked = table.unchecked_rules.extract_if(.., |rule| rule.name == self.name);
                 table.rules.extend(checked.filter(|_| is_done));
-                table.rules.retain(|rule| is_done || rule.name != self.name || rule.kind != RuleKind::ReadsSessionZone);
                 // A unique index goes with its constraint, unless another has come to need it.
                 let own = table.ready_indexes().find(|(_, index)| index.name == self.name).map(|(place, _)| place);
                 let mut without = table.clone();

@@ -200,6 +200,15 @@ fn a_leader_proposes_no_more_work_than_a_valid_block_holds() {
 }
 
 #[test]
+fn a_leader_dates_no_block_on_a_whole_second() {
+    let mut leader = Fixture::new();
+    leader.branch = vec![block(Head { time: Timestamp(999), ..Head::first(&founding()) }, &[])];
+    leader.lead(&[]);
+    leader.lead(&[]);
+    assert_eq!(Vec::from_iter(leader.branch.iter().map(|block| block.inner().head().time.0)), [999, 1001, 1002]);
+}
+
+#[test]
 fn a_leader_orders_nothing_that_expires_before_its_block_is_dated() {
     let mut leader = Fixture::new();
     leader.lead(&[]);

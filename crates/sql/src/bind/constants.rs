@@ -34,14 +34,9 @@ impl Constants {
     }
 
     pub fn row(&self, parameters: &[Datum], zone: Zone, catalogue: &Catalogue) -> Result<Vec<Datum>, SqlError> {
-        let columns = Binder {
-            all_tables: catalogue.tables(),
-            kinds: &self.parameters,
-            zone,
-            literal_zone: zone,
-            ..Binder::new(parameters)
-        }
-        .constants(&self.items);
+        let columns =
+            Binder { all_tables: catalogue.tables(), kinds: &self.parameters, zone, ..Binder::new(parameters) }
+                .constants(&self.items);
         Ok(columns.map_err(|mistake| mistake.within(&self.text))?.into_iter().map(|(_, value)| value).collect())
     }
 }
@@ -65,7 +60,7 @@ impl<'a> Arguments<'a> {
             let problem = format!("there are {} arguments for {} parameters", self.exprs.len(), kinds.len());
             return Err(Span::default().mistake(problem, "give one for each").within(self.text));
         }
-        let mut binder = Binder { all_tables: catalogue.tables(), zone, literal_zone: zone, ..Binder::new(&[]) };
+        let mut binder = Binder { all_tables: catalogue.tables(), zone, ..Binder::new(&[]) };
         let values = self.exprs.iter().zip(kinds).map(|(expr, kind)| {
             let constant = binder.constant(expr, kind)?;
             kind.show_checked(constant).map_err(|undefined| {

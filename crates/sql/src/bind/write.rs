@@ -16,7 +16,6 @@ use crate::{Formula, Kind, Operand, grammar};
 impl<'a> Binder<'a> {
     pub(super) fn insert(mut self, insert: &Insert, catalogue: &Catalogue) -> Checked<Statement> {
         let (id, table) = writable(catalogue, &insert.table)?;
-        self.check_zone_of_constraints(table, insert.table.span)?;
         let columns: Vec<usize> = match &insert.columns {
             Some(names) => find_columns(table, names)?.iter().map(|column| column.index() - ColumnId::HIDDEN).collect(),
             None => (0..table.declared().len()).collect(),
@@ -63,7 +62,6 @@ impl<'a> Binder<'a> {
 
     pub(super) fn update(mut self, update: &Update, catalogue: &'a Catalogue) -> Checked<Statement> {
         let (id, table) = writable(catalogue, &update.table)?;
-        self.check_zone_of_constraints(table, update.table.span)?;
         self.see(&table.name, table);
         let condition = self.filter(update.filter.as_ref())?;
         self.knows_time = true;
