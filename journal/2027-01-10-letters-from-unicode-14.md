@@ -30,3 +30,16 @@ A view founded under rules 4 begins with a comment that says so. Saved answers g
 **Prices.** Those of the new functions are estimates from the number of look-ups, at 16 steps for a byte. They were not timed.
 
 **Not done.** Text still sorts by bytes, as it does in `C.utf8`. `COLLATE` is not parsed, and `[[:punct:]]`, `[[:print:]]`, `[[:graph:]]` and `[[:cntrl:]]` are refused.
+
+## An independent review
+
+**The frozen rules.** The new matcher also runs under rules 1 to 3, so I read it beside `regex-lite` 0.1.9, and then ran it against the released `regex.rs` itself.
+Of 5.4 million random patterns, 3.1 million were taken. They agreed in being taken and in size, in 49 million matches and in 114 million searches for a match's place.
+The patterns had surrogates' neighbours, the kelvin sign, empty loops, and the limits on depth, length and repetition. Nothing had held the sizes, which set prices, so a test now pins their digest to the released code's.
+The matcher stays. No library gives PostgreSQL's case under a fixed Unicode, and with one matcher no update of a dependency can change a frozen rule.
+
+**Prices.** On a crowded machine, the best of seven runs of seven patterns took 0.4% to 51% of what Unicode is charged. In ASCII the pattern `x` took 97 ns a byte, against 72 charged and 22 in the library,
+because each letter was looked up in four tables. ASCII letters now skip the tables. The prices of the unique index are still estimates.
+
+**What broke.** A query with many conditions such as `lower(name) = 'kiki…'` had become too long to send, since the kelvin sign takes three bytes. The spellings now have a limit in bytes too.
+The seeded test in which features meet now draws text outside ASCII, `ILIKE`, and constraints that ignore case.

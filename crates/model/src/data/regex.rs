@@ -120,6 +120,22 @@ mod tests {
         assert_eq!(matches("^[à-\u{e0080}]$", false, Alphabet::Ascii, "é"), Some(true));
     }
 
+    /// A size sets the price of a CHECK. The digest is what the code of Troth 0.2.1 gives.
+    #[test]
+    fn patterns_are_taken_and_sized_as_under_the_released_rules() {
+        let tokens = ["a", "é", "(", ")", "[", "^", "]", "-", r"\w", "|", "*", "{2}", "{1,3}", "{200,}"];
+        let mut patterns = vec![String::new()];
+        let mut digest = 0_u64;
+        for _ in 0..5 {
+            patterns = patterns.iter().flat_map(|start| tokens.map(|token| format!("{start}{token}"))).collect();
+            for pattern in &patterns {
+                digest =
+                    digest.wrapping_mul(1_000_003).wrapping_add(size(pattern, Alphabet::Ascii).unwrap_or(0) as u64);
+            }
+        }
+        assert_eq!(digest, 10_956_833_949_577_119_748);
+    }
+
     /// Says whether the pattern is taken.
     fn compare_with_released_library(pattern: &str, texts: &[&str]) -> bool {
         let is_taken = size(pattern, Alphabet::Ascii).is_some();

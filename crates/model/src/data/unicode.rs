@@ -43,13 +43,13 @@ pub type Spellings = SmallVec<[char; 4]>;
 
 impl Alphabet {
     pub fn has(self, class: Class, letter: char) -> bool {
-        let runs = match class {
-            Class::Alpha => tables::ALPHA,
-            Class::Lower => tables::LOWER,
-            Class::Upper => tables::UPPER,
-            Class::Space => tables::SPACE,
+        let (is_in_ascii, runs) = match class {
+            Class::Alpha => (letter.is_ascii_alphabetic(), tables::ALPHA),
+            Class::Lower => (letter.is_ascii_lowercase(), tables::LOWER),
+            Class::Upper => (letter.is_ascii_uppercase(), tables::UPPER),
+            Class::Space => (matches!(letter, '\t'..='\r' | ' '), tables::SPACE),
         };
-        (self == Self::Unicode || letter.is_ascii()) && find(runs, |run| *run, letter).is_some()
+        if self == Self::Ascii || letter.is_ascii() { is_in_ascii } else { find(runs, |run| *run, letter).is_some() }
     }
 
     /// SQL's `initcap`.

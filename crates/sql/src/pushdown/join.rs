@@ -9,6 +9,8 @@ use crate::{Dialect, Formula, Operand, Plan, Source};
 
 /// A condition is spelt out for a scan only while the scan stays this small, so that no query becomes too long to send.
 const SPELT_OUT_SIZE_MAX: usize = 512;
+/// A longer condition gets no more spellings, which only narrow it, so that the query can still be sent.
+const SPELLINGS_BYTES_MAX: usize = 64 << 10;
 
 /// Some source is not joined to an earlier one on equal columns.
 pub struct NoKey;
@@ -65,9 +67,11 @@ fn take_spelt_out(source: &mut Source, part: &Formula, wants_groups: bool, diale
     let room = SPELT_OUT_SIZE_MAX.saturating_sub(used);
     let Condition::And(conditions) = &mut source.scan.condition else { unreachable!("a scan starts as TRUE") };
     if part.parts().iter().any(|side| matches!(side, Formula::Text(..))) {
-        conditions.extend(
-            spellings::implied_by(part, &Lowering(source.slots.clone())).filter(|implied| implied.size() <= room),
-        );
+        let implied = spellings::implied_by(part, &Lowering(source.slots.clone())).filter(|implied| {
+            let has_bytes_left = || wire::encode(conditions).len() <= SPELLINGS_BYTES_MAX;
+            implied.size() <= room && (dialect < Dialect::V5 || has_bytes_left())
+        });
+        conditions.extend(implied);
         return false;
     }
     let lowered = without_choices(part).and_then(|part| Lowering(source.slots.clone()).for_scan(&part, dialect));

@@ -13,6 +13,8 @@ const LETTERS_MAX: usize = 5;
 /// That leaves room for two letters with a third spelling, as `i` has in `İ`.
 const SPELLINGS_MAX: usize = 72;
 const TEXT_BYTES_MAX: usize = 256;
+/// Of all the bounds together. ASCII never needs more, but a spelling in Unicode may be three times as long as its text.
+const BOUNDS_BYTES_MAX: usize = (2 * TEXT_BYTES_MAX) << LETTERS_MAX;
 const PREFIX_LETTERS_MAX: usize = 8;
 
 /// A condition that every row meets of which `part` is true.
@@ -55,10 +57,12 @@ pub fn implied_by(part: &Formula, lowering: &Lowering) -> Option<Condition> {
 fn spell_start(folding: Folding, text: &str) -> (Vec<String>, &str) {
     let mut starts = vec![String::new()];
     let mut letters = 0;
+    let range_bytes = folding.extreme_spellings(text).iter().map(String::len).sum::<usize>();
+    let starts_max = SPELLINGS_MAX.min(BOUNDS_BYTES_MAX / range_bytes.max(1));
     for (at, letter) in text.char_indices() {
         let spellings = folding.spellings(letter);
         letters += usize::from(spellings.len() > 1);
-        if letters > LETTERS_MAX || starts.len() * spellings.len() > SPELLINGS_MAX {
+        if letters > LETTERS_MAX || starts.len() * spellings.len() > starts_max {
             return (starts, &text[at..]);
         }
         let longer = |letter| starts.iter().map(move |start| format!("{start}{letter}"));

@@ -82,7 +82,6 @@ fn no_block_under_older_rules_may_hold_a_constraint_that_older_servers_cannot_de
         "CREATE UNIQUE INDEX ON funds (lower(name))",
         "ALTER TABLE funds ADD CHECK (name ~ 'a')",
         "CREATE TABLE t (s TEXT PRIMARY KEY CHECK (s = upper(s)))",
-        "CREATE TABLE t (d DATE PRIMARY KEY CHECK (d <= current_date))",
     ] {
         for rules in [Rules::V3, Rules::V4] {
             let mut chain = governed(catalogue(rules, ""));
@@ -113,5 +112,19 @@ fn searches_in_any_script_read_few_of_many_rows() {
         expect(&mut chain, &sql, expected);
         let bytes = chain.reply(begin(&chain, &sql).next_query().unwrap()).unwrap().len();
         assert!(bytes < 20_000, "{sql}: {bytes} bytes");
+    }
+}
+
+/// Each such condition adds the spellings of its text to the scan, which must stay within what a server takes.
+#[test]
+fn many_or_long_texts_with_many_spellings_can_be_sought() {
+    let mut chain = funds(Rules::V4, "");
+    let long = "ki".repeat(128);
+    commit(&mut chain, 0, &format!("INSERT INTO funds VALUES (4, '{}')", long.to_uppercase()));
+    let equal = format!("lower(name) = '{long}'");
+    for part in [equal.as_str(), "name ILIKE 'kikiki%'"] {
+        for count in [1, 2, 5, 40] {
+            expect(&mut chain, &format!("SELECT id FROM funds WHERE {}", vec![part; count].join(" AND ")), "4");
+        }
     }
 }

@@ -56,7 +56,8 @@ fn a_key_is_replaced_once_its_successor_is_ready_and_never_comes_back() {
     assert_eq!(network.chain.state().epoch_proof(1).unwrap(), Some(proof));
 
     let epochs = network.rows("SELECT number, rules, first_height FROM troth_epochs ORDER BY 1");
-    assert_eq!(epochs, ["0 3 0".into(), format!("1 3 {}", last.height.next())]);
+    let rules = troth_model::Rules::NEWEST.version;
+    assert_eq!(epochs, [format!("0 {rules} 0"), format!("1 {rules} {}", last.height.next())]);
     assert_eq!(network.rows("SELECT count(*), count(url) FROM troth_servers WHERE is_validator"), ["12 1"]);
     assert_eq!(network.try_to_propose(&format!("ADD SERVER '{}'", old.public())), "key_revoked");
 }

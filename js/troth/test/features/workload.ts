@@ -21,6 +21,12 @@ type Column = keyof typeof TYPES;
 const COLUMNS = Object.keys(TYPES) as Column[];
 /** Writes add to these, so they are in no UNIQUE: PostgreSQL would check that after each row, and not at the end. */
 const AMOUNTS: Column[] = ["budget", "amount"];
+const TEXT_COLUMNS = [
+  ["funds", "region"],
+  ["gifts", "donor"],
+] as const;
+/** The last is the kelvin sign, whose lower case is `k`. */
+const TEXTS = ["a", "b", "c", "k", "é", "É", "жук", "ЖУК", "σ", "ς", "\u212a"];
 const IDS = 16;
 const TABLES_MAX = 4;
 
@@ -58,12 +64,26 @@ export class Workload extends Random {
       `SELECT * FROM ${this.pick(VIEWS)}`,
       this.filter(),
       `SELECT ${column}, count(*) FROM ${table} GROUP BY 1`,
+      this.#queryIgnoringCase(),
       `SELECT id, ${column}::text FROM ${table} ORDER BY 2, 1 LIMIT 4`,
       `SELECT * FROM ${table} a NATURAL JOIN ${other} b`,
       `SELECT a.id, ${column} FROM ${table} a JOIN ${other} b ON a.id = b.id`,
       `SELECT id FROM ${table} a WHERE EXISTS (SELECT 1 FROM ${other} WHERE ${this.#condition(table)})`,
       `SELECT id, (SELECT id FROM gifts WHERE gifts.fund = a.id ORDER BY id LIMIT 1) AS first FROM ${table} a`,
     ]);
+  }
+
+  #queryIgnoringCase(): string {
+    const [table, column] = this.pick(TEXT_COLUMNS);
+    const text = this.pick(TEXTS);
+    const condition = this.pick([
+      `${column} ILIKE '${text}%'`,
+      `${column} NOT ILIKE '%${text}'`,
+      `${column} ~* '^${text}$'`,
+      `lower(${column}) = lower('${text}')`,
+      `upper(${column}) = upper('${text}')`,
+    ]);
+    return `SELECT id, lower(${column}), upper(${column}) FROM ${table} WHERE ${condition}`;
   }
 
   /** A query of one table or view. `from` is what stands for that relation, such as an earlier state of it. */
@@ -146,7 +166,13 @@ export class Workload extends Random {
     const dropTrigger = `DROP FUNCTION ${name} CASCADE`;
     const areFew = `ASSERT NOT EXISTS (SELECT 1 FROM ${table} GROUP BY ${column} HAVING count(*) > 5)`;
     const notNull = `${table}_${column}_not_null`;
+    const folded = `${this.pick(["lower", "upper"])}(${column})`;
+    const ignoringCase = [
+      undoneBy(`DROP INDEX ${name}`, `CREATE UNIQUE INDEX ${name} ON ${table} (${folded})`),
+      undoneBy(drop(), `${add} CHECK (${column} !~* '^${this.pick(TEXTS)}' OR id < 12)`),
+    ];
     return this.pick([
+      ...(this.hasNewestRules && TYPES[column] === "TEXT" ? ignoringCase : []),
       undoneBy(`DROP INDEX ${name}`, `CREATE INDEX ${name} ON ${table} (${key})`),
       undoneBy(`DROP INDEX ${name}`, `CREATE INDEX ${name} ON ${table} (${key}) WHERE ${column} IS NOT NULL`),
       undoneBy(`DROP INDEX ${name}`, `CREATE UNIQUE INDEX ${name} ON ${table} (${key})`),
@@ -209,6 +235,6 @@ export class Workload extends Random {
   #value(column: Column): string {
     if (this.below(12) === 0) return "NULL";
     if (TYPES[column] === "BIGINT") return `${this.below(6)}`;
-    return `'${this.pick(column === "kind" ? this.#labels : [..."abcdefgh"])}'`;
+    return `'${this.pick(column === "kind" ? this.#labels : TEXTS)}'`;
   }
 }
