@@ -70,7 +70,7 @@ CREATE TABLE gifts (
     token     UUID UNIQUE DEFAULT gen_random_uuid(),
     amount    NUMERIC(12, 2) NOT NULL CHECK (amount * 1.5 < 1000000),
     currency  CHAR(4) NOT NULL DEFAULT 'GBP' CHECK (currency ~ '^[A-Z]{3} $'),
-    booked_on DATE DEFAULT current_date CHECK (booked_on <= current_date),
+    booked_on DATE DEFAULT current_date CHECK (booked_on <= (now() AT TIME ZONE 'UTC')::date),
     made_at   TIMESTAMPTZ DEFAULT now(),
     seen      TIMESTAMP(2),
     rate      NUMERIC(30, 18),
@@ -89,7 +89,7 @@ CREATE UNIQUE INDEX donors_by_name ON donors (lower(name));
 
 CREATE TABLE books (
     id   BIGINT PRIMARY KEY,
-    at   TIMESTAMPTZ(0) DEFAULT now() CHECK (at >= date_trunc('month', now() - 90 * 86400)),
+    at   TIMESTAMPTZ(0) DEFAULT now() CHECK (at >= date_trunc('month', now() - 90 * 86400, 'UTC')),
     code CHAR(40) DEFAULT 'a' CHECK (octet_length(code) = 40),
     name TEXT,
     memo TEXT CHECK (memo !~* 'w{3}\.|\d\s')
@@ -117,7 +117,7 @@ CREATE UNIQUE INDEX places_by_memo ON places (upper(memo));
 -- A view does not see a column that is added after it, whether by this file or by a proposal.
 
 CREATE VIEW all_places AS SELECT * FROM places;
-ALTER TABLE places ADD COLUMN founded DATE CHECK (founded <= current_date);
+ALTER TABLE places ADD COLUMN founded DATE CHECK (founded <= (now() AT TIME ZONE 'UTC')::date);
 CREATE VIEW well_places AS SELECT * FROM all_places WHERE name ILIKE 'колод%';
 CREATE VIEW all_funds AS SELECT * FROM funds;
 CREATE VIEW fund_totals AS SELECT * FROM funds JOIN (SELECT fund AS id, total FROM totals) t USING (id);

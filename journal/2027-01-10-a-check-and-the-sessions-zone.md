@@ -1,6 +1,6 @@
 ---
 area: sql
-summary: A new CHECK that depends on the time zone is marked, and takes writes only from sessions in UTC unless it names its zone
+summary: A new CHECK that depends on the writer's time zone is refused when it is declared, and no write is
 ---
 
 # A CHECK and the session's time zone
@@ -10,11 +10,15 @@ summary: A new CHECK that depends on the time zone is marked, and takes writes o
 | Option | Result |
 |---|---|
 | A transaction names its zone | Each writer would choose what a shared rule means, and could reopen a closed month. |
-| Refuse to declare such a `CHECK` | Ordinary schemas, and the manual's own, would no longer found a network, even where every session is in UTC. |
 | Find such `CHECK`s from their conditions | The zone is lost in lowering: `at::date >= '2026-01-01'` becomes a plain bound. Old and new ones also look alike. |
-| Mark a new one, and refuse writes from other zones | Chosen. The proxy already refuses all else that depends on such a zone. |
+| Mark a new one in the catalogue, and refuse writes from other zones | Built first, in the commit "Give all letters a case, keep text out of receipts, and mark zoned CHECKs". See below. |
+| Refuse to declare such a `CHECK` | Chosen. |
 
-The mark is a second rule of the same name, so `DROP CONSTRAINT` takes both, and validators ignore it. The binder finds it by binding the `CHECK` once more as if for another zone. A time without an offset does not count, since PostgreSQL reads that when the `CHECK` is declared.
+**An independent review** replaced the mark. Under it a schema passed every test in UTC, and then refused each `INSERT` and `UPDATE` of a JDBC program in Berlin, even of an unrelated column.
+The writer who met the error could not mend the schema without a vote. The mark also added a stored tag for ever. Now the error comes once, to whoever writes the `CHECK`, with the spelling to use.
+PostgreSQL refuses the same expressions in an index or a generated column, so its users have met the rule. The cost is that a schema file with `current_date` in a `CHECK` needs an edit before it founds a network under rules 4.
 
-The earlier objection was that every JDBC program outside UTC would be shut out of the closed books. So a `CHECK` can now name UTC, and add an offset to it, and the closed books do. Other named zones would put their rules into consensus.
-A proposal from a session in another zone had also been read in UTC, and is now refused if that matters.
+A `CHECK` can name UTC and add an offset to it, and the closed books do. Other named zones would put their rules into consensus. These spellings give the same conditions as the old ones, so proposals are held to the rule under all versions of the rules.
+`day(at)` and its like are accepted, since they are Troth's own, mean UTC, and are how `\d` shows a constraint. A time without an offset is read when the `CHECK` is declared, as in PostgreSQL, so it is refused only in a proposal from a session outside UTC.
+
+Constraints that exist keep their meaning, and go by UTC in every session.

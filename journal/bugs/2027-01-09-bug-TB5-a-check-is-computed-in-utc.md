@@ -16,4 +16,4 @@ The guide now says that constraints go by UTC.
 
 **Test.** `troth: proxy::known_issues::a_check_goes_by_the_sessions_time_zone` is expected to fail.
 
-**The fix.** Under rules 4 the catalogue marks a new `CHECK` that depends on the zone, and sessions outside UTC cannot write to its table. A `CHECK` can now name UTC, and the closed books do. [The decision](../2027-01-10-a-check-and-the-sessions-zone.md) has the options. `answers: zones` and `troth: proxy::locales` replace the expected failure. Older `CHECK`s keep their meaning.
+**The fix.** A new `CHECK` that depends on the writer's zone is refused when it is declared, and can name UTC and an offset instead. [The decision](../2027-01-10-a-check-and-the-sessions-zone.md) has the options. The expected failure asked for each writer's own zone, which a shared rule cannot have. `answers: zones` and `troth: proxy::locales` replace it, and store its row from three zones. Older `CHECK`s keep their meaning.

@@ -75,7 +75,6 @@ impl Price {
             RuleKind::System
             | RuleKind::NoUpdate
             | RuleKind::NoDelete
-            | RuleKind::ReadsSessionZone
             | RuleKind::NoUpdateOf(_)
             | RuleKind::OwnedBy(_) => Self::comparisons(1, 0),
             // The row is copied to make room for the block's time.

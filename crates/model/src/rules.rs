@@ -56,8 +56,8 @@ pub struct Rules {
     pub has_unicode_case: bool,
     /// Whether the reason of a receipt or of a failed job leaves out users' text.
     pub withholds_text_from_reasons: bool,
-    /// Whether the catalogue marks each new CHECK that PostgreSQL would compute in the writer's time zone.
-    pub marks_checks_that_read_the_zone: bool,
+    /// Whether a schema file is refused for a CHECK that PostgreSQL would compute in the writer's time zone.
+    pub checks_name_their_zone: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -106,7 +106,7 @@ impl Rules {
         binds_schema_in_dialect_4: false,
         has_unicode_case: false,
         withholds_text_from_reasons: false,
-        marks_checks_that_read_the_zone: false,
+        checks_name_their_zone: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -156,7 +156,7 @@ impl Rules {
         version: 4,
         has_unicode_case: true,
         withholds_text_from_reasons: true,
-        marks_checks_that_read_the_zone: true,
+        checks_name_their_zone: true,
         ..*Self::V3
     };
 
@@ -168,7 +168,7 @@ impl Rules {
 
     /// Whether a block may hold any statement that this build can decode.
     pub fn allows_every_statement(&self) -> bool {
-        self.has_governance && self.has_revocable_votes && self.has_unicode_case && self.marks_checks_that_read_the_zone
+        self.has_governance && self.has_revocable_votes && self.has_unicode_case
     }
 
     /// The alphabet of the constraints and views that are declared under these rules.

@@ -33,6 +33,7 @@ use std::ops::Range;
 
 use troth_model::{Alphabet, Catalogue, Column, ColumnId, Datum, Rules, Table, TableId, Type};
 
+use self::zone::Calendar;
 use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
@@ -53,7 +54,7 @@ pub fn command(
     catalogue: &Catalogue,
 ) -> Checked<(Command, bool)> {
     let alphabet = if dialect >= Dialect::V5 { Alphabet::Unicode } else { Alphabet::Ascii };
-    bind(Binder { kinds, zone, literal_zone: zone, dialect, alphabet, ..Binder::new(parameters) }, statement, catalogue)
+    bind(Binder { kinds, zone, dialect, alphabet, ..Binder::new(parameters) }, statement, catalogue)
 }
 
 pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
@@ -129,8 +130,7 @@ pub struct Binder<'a> {
     /// The parameters' types, if they were settled before their values came.
     kinds: &'a [Kind],
     zone: Zone,
-    /// The zone in which a time without an offset is read. For a CHECK it is the declarer's, whereas `zone` is the writer's.
-    literal_zone: Zone,
+    calendar: Calendar,
     dialect: Dialect,
     alphabet: Alphabet,
     rules: &'static Rules,
@@ -181,7 +181,7 @@ impl<'a> Binder<'a> {
             parameters,
             kinds: &[],
             zone: Zone::Utc,
-            literal_zone: Zone::Utc,
+            calendar: Calendar::OfSession,
             dialect: Dialect::default(),
             alphabet: Alphabet::Unicode,
             rules: Rules::NEWEST,
@@ -209,10 +209,16 @@ impl<'a> Binder<'a> {
         Binder { rules, alphabet, ..Binder::new(&[]) }
     }
 
-    /// For a constraint that is declared in one time zone, and met by a writer in another.
+    /// For a schema that a session in `zone` declares.
     #[must_use]
-    pub fn in_zones(self, declarer: Zone, writer: Zone) -> Binder<'a> {
-        Binder { literal_zone: declarer, zone: writer, ..self }
+    pub fn declared_in(self, zone: Zone) -> Binder<'a> {
+        Binder { zone, calendar: Calendar::Utc, ..self }
+    }
+
+    /// For a constraint, which must mean the same for writers in every time zone.
+    #[must_use]
+    pub fn needing_named_zones(self) -> Binder<'a> {
+        Binder { calendar: Calendar::MustBeNamed, ..self }
     }
 
     /// For a schema file that must give the catalogue that earlier releases made of it.
@@ -227,7 +233,7 @@ impl<'a> Binder<'a> {
             all_tables: self.all_tables,
             kinds: self.kinds,
             zone: self.zone,
-            literal_zone: self.literal_zone,
+            calendar: self.calendar,
             dialect: self.dialect,
             alphabet: self.alphabet,
             rules: self.rules,

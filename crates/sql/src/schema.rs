@@ -155,7 +155,7 @@ impl Schema {
 
     /// One that allows the expressions of `rules`. A proposal is bound only once, so its text is never frozen.
     fn binder<'a>(&self, rules: &'static Rules) -> Binder<'a> {
-        let binder = Binder::under(rules, self.rules.alphabet()).in_zones(self.zone, self.zone);
+        let binder = Binder::under(rules, self.rules.alphabet()).declared_in(self.zone);
         if self.is_proposal || self.rules.binds_schema_in_dialect_4 { binder } else { binder.frozen() }
     }
 

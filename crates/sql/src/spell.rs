@@ -289,7 +289,7 @@ mod tests {
             ("net > 1.5 AND due < '2026-03-01'", "net > 1.50 AND due < '2026-03-01'"),
             ("net + 0.5 <= 7", "net + 0.5 <= 7"),
             ("net * rate < id", "net * rate < id"),
-            ("due <= current_date", "due <= day(now())"),
+            ("due <= (now() AT TIME ZONE 'UTC')::date", "due <= day(now())"),
             ("net < rate", "net < rate"),
         ] {
             assert_eq!(read(written), shown);

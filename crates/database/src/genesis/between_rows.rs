@@ -102,7 +102,6 @@ fn columns_between_rows(rule: &RuleKind) -> Option<&[ColumnId]> {
         RuleKind::System
         | RuleKind::NoUpdate
         | RuleKind::NoDelete
-        | RuleKind::ReadsSessionZone
         | RuleKind::NoUpdateOf(_)
         | RuleKind::OwnedBy(_)
         | RuleKind::Check(_)

@@ -108,7 +108,7 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
     let kind = |column: &ColumnId| &table.columns[column.index()].kind;
     match rule {
         RuleKind::System => false,
-        RuleKind::NoUpdate | RuleKind::NoDelete | RuleKind::NoUpdateOf(_) | RuleKind::ReadsSessionZone => true,
+        RuleKind::NoUpdate | RuleKind::NoDelete | RuleKind::NoUpdateOf(_) => true,
         RuleKind::OwnedBy(column) => kind(column).is_integer(),
         RuleKind::Check(condition) => is_declarable_check(&[], condition, table),
         RuleKind::TextCheck { derived, condition } => is_declarable_check(derived, condition, table),

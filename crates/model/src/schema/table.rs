@@ -109,9 +109,6 @@ pub enum RuleKind {
     NoUpdateOf(ColumnId) = 10,
     /// A [`Self::Unique`] that compares the `folded` columns, which are among the others, in one case of Unicode.
     UniqueIgnoringUnicodeCase { columns: Vec<ColumnId>, folded: Vec<(ColumnId, Case)> } = 88,
-    /// Says that PostgreSQL would compute the CHECK of the same name in the writer's time zone. Validators compute it in UTC, so
-    /// a client whose session has another zone refuses to write to the table.
-    ReadsSessionZone = 89,
 }
 
 impl Column {
@@ -322,7 +319,6 @@ impl RuleKind {
     pub fn is_newer_than(&self, rules: &Rules) -> bool {
         match self {
             Self::UniqueIgnoringUnicodeCase { .. } => !rules.has_unicode_case,
-            Self::ReadsSessionZone => !rules.marks_checks_that_read_the_zone,
             Self::TextCheck { derived, .. } => {
                 !rules.has_unicode_case && derived.iter().any(|one| one.function.alphabet() == Some(Alphabet::Unicode))
             }
@@ -332,15 +328,7 @@ impl RuleKind {
 
     /// Whether the rule says only who may write what, so that no stored row can break it.
     pub fn limits_only_writers(&self) -> bool {
-        matches!(
-            self,
-            Self::System
-                | Self::OwnedBy(_)
-                | Self::NoUpdate
-                | Self::NoDelete
-                | Self::NoUpdateOf(_)
-                | Self::ReadsSessionZone
-        )
+        matches!(self, Self::System | Self::OwnedBy(_) | Self::NoUpdate | Self::NoDelete | Self::NoUpdateOf(_))
     }
 }
 

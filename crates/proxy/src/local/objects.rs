@@ -157,11 +157,7 @@ impl<'a> Objects<'a> {
         for rule in &table.rules {
             let check = |text: String| ("c", &[][..], None, format!("CHECK ({text})"));
             let (kind, columns, parent, definition) = match &rule.kind {
-                RuleKind::System
-                | RuleKind::NoUpdate
-                | RuleKind::NoDelete
-                | RuleKind::ReadsSessionZone
-                | RuleKind::NoUpdateOf(_) => continue,
+                RuleKind::System | RuleKind::NoUpdate | RuleKind::NoDelete | RuleKind::NoUpdateOf(_) => continue,
                 RuleKind::Check(condition) => check(spell::condition(table, condition)),
                 RuleKind::TextCheck { derived, condition } => check(spell::text_check(table, derived, condition)),
                 RuleKind::UniqueIgnoringCase { columns, .. } | RuleKind::UniqueIgnoringUnicodeCase { columns, .. } => {

@@ -5,6 +5,7 @@ use troth_model::{Operator, Period, TextFunction, Type, Version};
 use super::arithmetic::integer;
 use super::unix_time::is_unix_time;
 use super::value::{Typed, mismatch};
+use super::zone::Calendar;
 use super::{Binder, aggregate, function, generated};
 use crate::error::{Checked, Span};
 use crate::syntax::{Call, Expr};
@@ -25,14 +26,18 @@ impl Binder<'_> {
         match (name, arguments, period::named(name)) {
             (_, [time], Some(period)) => {
                 let typed = self.value(time, &Kind::TIME)?;
-                self.start_of(period, typed, time)
+                let start = self.start_of(period, typed, time)?;
+                // `day()` and its like are Troth's own and mean UTC, and `\d` spells constraints with them.
+                self.refuse_outside_utc(start.1 == Kind::TIME && self.calendar != Calendar::MustBeNamed, time.span)?;
+                Ok(start)
             }
             ("date_trunc", [unit, time], _)
                 if let Formula::Constant(Operand::Bytes(unit)) = self.of_kind(unit, &Kind::TEXT)?
                     && let Some(period) = period::named(&String::from_utf8_lossy(&unit)) =>
             {
                 let typed = self.typed(time)?;
-                self.start_of(period, typed, time)
+                let start = self.start_of(period, typed, time)?;
+                self.refuse_outside_utc(start.1 == Kind::TIME, time.span).map(|()| start)
             }
             ("date_trunc" | "timezone", _, _) if let Some(typed) = self.in_utc(name, arguments, span)? => Ok(typed),
             (_, [], _) if generated::is_generated(name) => self.generated(name, span),
@@ -88,7 +93,6 @@ impl Binder<'_> {
             kind if *kind == Kind::Date || is_unix_time(&time, &Kind::TIME) => Kind::TIME,
             other => return Err(mismatch(span, other, &Kind::TIME)),
         };
-        self.refuse_outside_utc(kind == Kind::TIME, span)?;
         Ok((Formula::StartOf(period, Box::new(time.0)), kind))
     }
 }

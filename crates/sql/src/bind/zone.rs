@@ -1,6 +1,6 @@
 //! Troth computes in UTC. For a session in another time zone, whatever PostgreSQL would work out in that zone is refused.
-
-use troth_model::{RuleKind, Table};
+//!
+//! Validators compute a CHECK alike for every writer, so a new one is refused if it would depend on the writer's zone.
 
 use super::Binder;
 use super::value::Typed;
@@ -8,12 +8,20 @@ use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::Expr;
 use crate::{Dialect, Formula, Kind, Operand, Zone};
 
+/// The time zone in which days begin, for whatever does not name one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Calendar {
+    OfSession,
+    Utc,
+    MustBeNamed,
+}
+
 impl Binder<'_> {
     /// `text` has been read as a value of the type `kind`.
     pub(super) fn check_offset(&self, text: &str, kind: &Kind, span: Span) -> Checked<()> {
         let after_date = text.trim_ascii().bytes().skip("2026-03-01".len());
         let has_offset = || after_date.into_iter().any(|byte| b"+-zZuU".contains(&byte));
-        refuse_in(self.literal_zone, *kind == Kind::TIME && !has_offset(), span)
+        refuse_in(self.zone, *kind == Kind::TIME && !has_offset(), span)
     }
 
     /// A conversion between a TIMESTAMPTZ and a DATE or a TIMESTAMP goes through the session's zone.
@@ -23,17 +31,13 @@ impl Binder<'_> {
     }
 
     pub(super) fn refuse_outside_utc(&self, depends_on_zone: bool, span: Span) -> Checked<()> {
-        refuse_in(self.zone, depends_on_zone, span)
-    }
-
-    /// Call it for an INSERT or an UPDATE of `table`.
-    pub(super) fn check_zone_of_constraints(&self, table: &Table, span: Span) -> Checked<()> {
-        match table.all_rules().find(|rule| self.zone == Zone::Other && rule.kind == RuleKind::ReadsSessionZone) {
-            None => Ok(()),
-            Some(rule) => Err(span.unsupported(
-                &format!("the constraint `{}` depends on the session's time zone", rule.name),
-                "SET TIME ZONE 'UTC', or have the CHECK name its zone, as in (now() AT TIME ZONE 'UTC')::date",
+        match self.calendar {
+            Calendar::OfSession => refuse_in(self.zone, depends_on_zone, span),
+            Calendar::MustBeNamed if depends_on_zone => Err(span.unsupported(
+                "a CHECK must mean the same for every writer, but this depends on the writer's time zone",
+                "name the zone, as in (now() AT TIME ZONE 'UTC')::date or date_trunc('month', at, 'UTC'), and write a day as '24 hours'",
             )),
+            Calendar::MustBeNamed | Calendar::Utc => Ok(()),
         }
     }
 

@@ -3,8 +3,7 @@
 use troth_model::{Balance, ColumnId, KeyPart, RuleKind, Rules, Table, TableId, Term, Type};
 
 use super::{Schema, fresh_name, refuse_system_name, taken};
-use crate::Zone;
-use crate::bind::{find_column, find_columns, find_table};
+use crate::bind::{Binder, find_column, find_columns, find_table};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{AlterTable, Constraint, Name, Rule};
 
@@ -32,7 +31,7 @@ impl Schema {
 
     pub(super) fn constrain(&self, id: TableId, table: &mut Table, constraint: &Constraint) -> Checked<()> {
         let Constraint { name, rule, span } = constraint;
-        let (mut kinds, columns, suffix) = match rule {
+        let (kinds, columns, suffix) = match rule {
             Rule::PrimaryKey { .. } | Rule::Nullable(_, false) | Rule::Identity(_) | Rule::NewColumn(_) => {
                 return Ok(());
             }
@@ -62,7 +61,7 @@ impl Schema {
                 return Ok(());
             }
             Rule::Check(condition) => {
-                let mut binder = self.binder(self.rules);
+                let mut binder = self.binder_of_check(self.rules);
                 binder.see(&table.name, table);
                 let check = binder.check(condition)?;
                 let reads = |column: &ColumnId| match &check {
@@ -77,7 +76,7 @@ impl Schema {
             }
             Rule::ForEach { columns, check } => {
                 let columns = find_columns(table, columns)?;
-                let balances = self.binder(Rules::NEWEST).balances(table, &columns, check)?;
+                let balances = self.binder_of_check(Rules::NEWEST).balances(table, &columns, check)?;
                 balances.iter().try_for_each(|balance| self.index_for(balance, table, *span))?;
                 (balances.into_iter().map(RuleKind::Balance).collect(), columns, "balance")
             }
@@ -109,9 +108,6 @@ impl Schema {
                 (vec![RuleKind::OwnedBy(column)], vec![column], "owner")
             }
         };
-        if self.rules.marks_checks_that_read_the_zone && self.reads_session_zone(rule, table, &columns) {
-            kinds.push(RuleKind::ReadsSessionZone);
-        }
         kinds.iter().try_for_each(|kind| self.check_enforceable(kind, table, *span))?;
         if table.rules.len() + kinds.len() > RULES_MAX {
             return Err(span.mistake(format!("a table has at most {RULES_MAX} constraints"), "declare fewer"));
@@ -126,17 +122,10 @@ impl Schema {
         Ok(())
     }
 
-    /// Whether a constraint that has been bound in UTC would be refused in another time zone.
-    fn reads_session_zone(&self, rule: &Rule, table: &Table, columns: &[ColumnId]) -> bool {
-        let mut binder = self.binder(self.rules).in_zones(Zone::Utc, Zone::Other);
-        match rule {
-            Rule::Check(condition) => {
-                binder.see(&table.name, table);
-                binder.check(condition).is_err()
-            }
-            Rule::ForEach { check, .. } => binder.balances(table, columns, check).is_err(),
-            _ => false,
-        }
+    /// A schema file for earlier rules must give the catalogue that it always has, so its CHECKs go by UTC unasked.
+    fn binder_of_check<'a>(&self, rules: &'static Rules) -> Binder<'a> {
+        let binder = self.binder(rules);
+        if self.is_proposal || self.rules.checks_name_their_zone { binder.needing_named_zones() } else { binder }
     }
 
     pub(super) fn check_enforceable(&self, rule: &RuleKind, table: &Table, span: Span) -> Checked<()> {

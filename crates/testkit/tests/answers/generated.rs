@@ -10,7 +10,7 @@ use crate::{commit, expect, shown};
 const SCHEMA: &str = "
     CREATE TABLE t (id SERIAL PRIMARY KEY, n BIGINT CHECK (n >= 0), other SMALLINT GENERATED ALWAYS AS IDENTITY);
     CREATE TABLE u (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n BIGINT, at TIMESTAMPTZ DEFAULT now() CHECK (at <= now()),
-        day DATE NOT NULL DEFAULT current_date CHECK (day <= current_date))";
+        day DATE NOT NULL DEFAULT current_date CHECK (day <= (now() AT TIME ZONE 'UTC')::date))";
 
 /// Runs the transactions in one block.
 fn endings(test_chain: &mut TestChain, transactions: Vec<Vec<Statement>>) -> Vec<Ending> {

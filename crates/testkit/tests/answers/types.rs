@@ -10,7 +10,8 @@ fn ledger() -> TestChain {
     let mut test_chain = TestChain::new(
         "CREATE TABLE funds (code CHAR(3) PRIMARY KEY, cap NUMERIC(9, 4), opened TIMESTAMPTZ(0));
          CREATE TABLE gifts (id UUID PRIMARY KEY, fund CHAR(4) REFERENCES funds, amount NUMERIC(14, 2), due DATE,
-             at TIMESTAMPTZ UNIQUE, CHECK (at < due + 30), FOR EACH (fund) CHECK (sum(amount) * 1.5 <= 150.75));
+             at TIMESTAMPTZ UNIQUE, CHECK (at AT TIME ZONE 'UTC' < due + 30),
+             FOR EACH (fund) CHECK (sum(amount) * 1.5 <= 150.75));
          CREATE INDEX ON gifts (month(at), amount)",
     );
     commit(

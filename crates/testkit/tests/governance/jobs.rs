@@ -226,23 +226,13 @@ fn an_unchecked_foreign_key_protects_its_parents_and_rules_for_writers_need_no_j
 }
 
 #[test]
-fn a_constraint_that_fails_leaves_no_text_of_a_row_and_no_mark_of_its_zone() {
+fn a_constraint_that_fails_leaves_no_text_of_a_row() {
     let mut network = Network::new();
     assert_eq!(network.run(1, "INSERT INTO notes VALUES (1, 1, 'Тайна'), (2, 1, 'тайна')"), COMMITTED);
-    network.pass("ALTER TABLE notes ADD day DATE");
-    network.pass(
-        "CREATE UNIQUE INDEX by_memo ON notes (lower(memo));
-        ALTER TABLE notes ADD CONSTRAINT broken CHECK (day <= current_date AND id > 1);
-        ALTER TABLE notes ADD CONSTRAINT kept CHECK (day <= current_date)",
-    );
+    network.pass("CREATE UNIQUE INDEX by_memo ON notes (lower(memo))");
     network.finish_jobs();
     let failed = network.rows("SELECT name, encode(detail, 'hex') FROM troth_jobs WHERE status = 'failed' ORDER BY 1");
-    assert!(
-        matches!(&failed[..], [_, unique] if unique.starts_with("by_memo") && !unique.contains(&hex::encode("айна")))
-    );
-    let rules = &network.chain.catalogue().find("notes").unwrap().1.rules;
-    let marked = rules.iter().filter(|rule| rule.kind == RuleKind::ReadsSessionZone);
-    assert_eq!(Vec::from_iter(marked.map(|rule| &rule.name)), ["kept"]);
+    assert!(matches!(&failed[..], [unique] if unique.starts_with("by_memo") && !unique.contains(&hex::encode("айна"))));
 }
 
 #[test]

@@ -19,18 +19,17 @@ fn letters_of_every_script_have_a_case() {
 }
 
 #[test]
-fn a_check_that_names_no_zone_takes_no_write_from_another_than_utc() {
-    let site = site_on(
-        "CREATE TABLE t (day DATE PRIMARY KEY, at TIMESTAMPTZ, CHECK (day = at::date));
-        CREATE TABLE named (day DATE PRIMARY KEY, at TIMESTAMPTZ, CHECK (day = (at AT TIME ZONE 'UTC')::date))",
-    );
+fn a_check_that_names_its_zone_means_the_same_in_every_session() {
+    let in_tokyo = "(at AT TIME ZONE 'UTC' + INTERVAL '9 hours')::date";
+    let site =
+        site_on(&format!("CREATE TABLE t (id INT PRIMARY KEY, day DATE, at TIMESTAMPTZ, CHECK (day = {in_tokyo}))"));
     let proxy = Proxy::start(&site, &KEY);
-    let insert = |zone, table| {
-        let insert = format!("INSERT INTO {table} VALUES ('2026-03-04', '2026-03-05 01:00+09')");
-        said(Command::new("psql").env("PGTZ", zone).args(["-X", &proxy.url(), "-c", &insert]))
-    };
-    let refused = insert("Asia/Tokyo", "t");
-    assert!(refused.err.contains("`t_check` depends on the session's time zone"), "{}", refused.err);
-    insert("UTC", "t").ok();
-    insert("Asia/Tokyo", "named").ok();
+    for (id, zone) in ["Asia/Tokyo", "UTC", "America/Chicago"].into_iter().enumerate() {
+        let run = |sql: &str| said(Command::new("psql").env("PGTZ", zone).args(["-X", &proxy.url(), "-c", sql]));
+        let insert = |day| run(&format!("INSERT INTO t VALUES ({id}, '{day}', '2026-03-05 01:00+09')"));
+        assert!(insert("2026-03-04").err.contains("t_check"), "{zone}");
+        insert("2026-03-05").ok();
+        let unnamed = run("PROPOSE 'A rule' AS $$ ALTER TABLE t ADD CHECK (day = at::date) $$");
+        assert!(unnamed.err.contains("depends on the writer's time zone"), "{}", unnamed.err);
+    }
 }
