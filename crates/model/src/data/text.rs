@@ -37,6 +37,12 @@ pub struct Derived {
     pub argument: ColumnId,
 }
 
+impl From<Folding> for TextFunction {
+    fn from(Folding(case, alphabet): Folding) -> Self {
+        if case == Case::Lower { Self::Lower } else { Self::Upper }.within(alphabet)
+    }
+}
+
 impl TextFunction {
     /// Those that SQL calls by name.
     pub const NAMED: [(&str, Self); 9] = [

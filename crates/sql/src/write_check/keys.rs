@@ -1,6 +1,6 @@
 //! The keys by which constraints compare rows, and the conditions that find the rows which hold them.
 
-use troth_model::{ColumnId, Comparison, Condition, Rule, RuleKind, Table, TableId, TextFunction, Value, wire};
+use troth_model::{ColumnId, Comparison, Condition, Rule, Table, TableId, TextFunction, Value, wire};
 
 use super::{Fetch, JOINT_BYTES_MAX, JOINT_KEYS_BYTES_MAX};
 use crate::pushdown::{Lowering, spellings};
@@ -26,14 +26,8 @@ impl Key {
 
     /// `None` unless the rule is a UNIQUE.
     pub fn of_unique(table: TableId, rule: &Rule) -> Option<Self> {
-        match &rule.kind {
-            RuleKind::Unique(columns) => Some(Self::new(table, columns)),
-            RuleKind::UniqueIgnoringCase { columns, folded } => {
-                let folded = folded.iter().map(|&column| (column, TextFunction::Lower)).collect();
-                Some(Self { folded, ..Self::new(table, columns) })
-            }
-            _ => None,
-        }
+        let folded = rule.kind.foldings().into_iter().map(|(column, folding)| (column, folding.into())).collect();
+        Some(Self { folded, ..Self::new(table, rule.kind.unique_columns()?) })
     }
 
     /// What `row` holds in these columns. It is `None` if a part is NULL or is yet to be generated.

@@ -1,8 +1,8 @@
 //! A transaction's writes are held to the schema as they are made. `agreement/postgres` compares that with PostgreSQL.
 
 use troth_client::{Action, Invalid, Session, TransactionBody};
-use troth_model::{Ending, Reason};
-use troth_sql::Writer;
+use troth_model::{Ending, Reason, Rules};
+use troth_sql::{Schema, Writer};
 use troth_testkit::{Ran, TestChain};
 use troth_verify::AnswerError;
 
@@ -59,6 +59,31 @@ fn a_checked_write_reports_no_read_and_so_does_not_abort() {
     let session = begin(&chain, &writes);
     assert_eq!(chain.write(1, "UPDATE funds SET n = 100"), Ending::Committed);
     assert_eq!(commit(&mut chain, session), Ending::Committed);
+}
+
+#[test]
+fn a_write_is_checked_by_the_case_and_the_alphabet_of_its_unique_index() {
+    for (rules, function, twins) in [
+        (Rules::V3, "lower", [true, false, false, false]),
+        (Rules::V4, "lower", [true, true, false, true]),
+        (Rules::V4, "upper", [true, true, true, false]),
+    ] {
+        let mut schema = Schema::with_rules(rules);
+        let table = "CREATE TABLE t (id INT PRIMARY KEY, name TEXT)";
+        schema.read(&format!("{table}; CREATE UNIQUE INDEX ON t ({function}(name))")).unwrap();
+        let mut chain = TestChain::with_catalogue(schema.finish());
+        assert_eq!(chain.write(1, "INSERT INTO t VALUES (0, 'kéσ')"), Ending::Committed);
+        for (name, is_twin) in ["Kéσ", "kÉσ", "kéς", "\u{212a}éσ"].into_iter().zip(twins) {
+            let insert = format!("INSERT INTO t VALUES (1, '{name}')");
+            if is_twin {
+                assert_eq!(violation(&chain, &mut begin(&chain, &[]), &insert), "unique_violation");
+                assert!(matches!(chain.write(1, &insert), Ending::Rejected(Reason::UniqueViolation { .. })));
+            } else {
+                let session = begin(&chain, &[&insert, "DELETE FROM t WHERE id = 1"]);
+                assert_eq!(commit(&mut chain, session), Ending::Committed, "{function} {name}");
+            }
+        }
+    }
 }
 
 #[test]
