@@ -13,6 +13,9 @@ summary: A receipt says where in the transaction a text is, and the writer's cli
 | Keep a hash | Anyone could confirm a guess, unless it is salted with the transaction's own salt. That would work, but it hashes every text of the transaction on the client. |
 | Keep the text's place among the transaction's texts | Chosen. It says nothing of the content, and the client that sends the write shows the same message as before. |
 
-Numbers, times, UUIDs and labels stay. So does the key in a `conflict`, which is the primary key of a committed row, and the name in `name_taken`, which is the schema's. A failed job has no transaction to point into, and keeps only the text of a primary key.
+Numbers, times, UUIDs and labels stay. So does the key in a `conflict`, which is the primary key of a committed row, and the name in `name_taken`, which is the schema's.
 
 **The cost.** `troth outcome ID` shows `(withheld)`. So does the writer's error for a text that came from a stored row and not from the write.
+
+**An independent review.** At first a failed job withheld text too. `troth jobs` then said only that "another row has name = (withheld)", so nobody was told which rows to correct, and a test of real processes failed.
+That text comes from a committed row, which the table's history shows anyway, so a job keeps it as before. Whatever comes to erase rows must also clear the `detail` of `troth_jobs`.

@@ -54,7 +54,7 @@ pub struct Rules {
     pub binds_schema_in_dialect_4: bool,
     /// Whether new constraints and views take the case and the classes of letters from Unicode 14.0, and not only from ASCII.
     pub has_unicode_case: bool,
-    /// Whether the reason of a receipt or of a failed job leaves out users' text.
+    /// Whether the reason in a receipt leaves out users' text.
     pub withholds_text_from_reasons: bool,
     /// Whether a schema file is refused for a CHECK that PostgreSQL would compute in the writer's time zone.
     pub checks_name_their_zone: bool,

@@ -72,12 +72,7 @@ pub fn advance(tables: &mut Tables) -> Result<(), Failure> {
     };
     (job.status, job.failure) = match stepped {
         Ok(status) => (status, None),
-        Err(Failure::Rejected(mut reason)) => {
-            if schema.catalogue.rules().withholds_text_from_reasons {
-                reason.withhold_text_of_stored_row(&schema.catalogue);
-            }
-            (JobStatus::Failed, Some(reason))
-        }
+        Err(Failure::Rejected(reason)) => (JobStatus::Failed, Some(reason)),
         Err(other) => return Err(other),
     };
     // The members have agreed to the index, so its rows count against nobody's quota.

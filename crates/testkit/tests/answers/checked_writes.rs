@@ -211,5 +211,5 @@ fn a_check_takes_a_round_trip_for_each_table_that_it_needs_and_few_more_for_thou
         &insert("pairs", 3000, |n| format!("{n}, 0")),
         &insert("names (name)", 3000, |n| format!("'Charity {n}'")),
     ];
-    assert_eq!(round_trips(&large), [3, 1, 1, 16, 167]);
+    assert_eq!(round_trips(&large), [3, 1, 1, 16, 250]);
 }

@@ -226,16 +226,6 @@ fn an_unchecked_foreign_key_protects_its_parents_and_rules_for_writers_need_no_j
 }
 
 #[test]
-fn a_constraint_that_fails_leaves_no_text_of_a_row() {
-    let mut network = Network::new();
-    assert_eq!(network.run(1, "INSERT INTO notes VALUES (1, 1, 'Тайна'), (2, 1, 'тайна')"), COMMITTED);
-    network.pass("CREATE UNIQUE INDEX by_memo ON notes (lower(memo))");
-    network.finish_jobs();
-    let failed = network.rows("SELECT name, encode(detail, 'hex') FROM troth_jobs WHERE status = 'failed' ORDER BY 1");
-    assert!(matches!(&failed[..], [unique] if unique.starts_with("by_memo") && !unique.contains(&hex::encode("айна"))));
-}
-
-#[test]
 fn a_proposal_revokes_the_updates_of_a_column_and_another_allows_them_again() {
     let mut network = Network::new();
     assert_eq!(network.run(1, "INSERT INTO notes VALUES (1, 1)"), COMMITTED);

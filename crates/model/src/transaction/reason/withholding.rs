@@ -10,12 +10,23 @@ use crate::{Catalogue, Condition, Expression, RuleKind, Statement, Table, Transa
 impl Reason {
     /// Replaces the text and the bytes in the reason for which `transaction` has failed.
     pub fn withhold_text(&mut self, catalogue: &Catalogue, transaction: &Transaction) {
-        self.withhold(catalogue, &texts_of(transaction), false);
-    }
-
-    /// The same for a job, which fails for a stored row. That row's primary key stays, since the table's history has it anyway.
-    pub fn withhold_text_of_stored_row(&mut self, catalogue: &Catalogue) {
-        self.withhold(catalogue, &[], true);
+        let texts = texts_of(transaction);
+        let table = self.table_of_key(catalogue);
+        // The schema has the labels of enumerations, and dates and UUIDs are kept as numbers are.
+        let is_kept = |name: &str| {
+            table.and_then(|table| Some((table, table.column(name)?))).is_some_and(|(table, column)| {
+                !matches!(table.columns[column.index()].kind, Type::Text { .. } | Type::Char { .. } | Type::Bytes)
+            })
+        };
+        for (column, sample) in self.samples() {
+            if let Sample::Text(start) | Sample::Bytes(start) = &*sample
+                && !column.is_some_and(is_kept)
+            {
+                let is_binary = matches!(sample, Sample::Bytes(_));
+                let is_source = |text: &&[u8]| text.starts_with(start) && Sample::of_bytes(text, is_binary) == *sample;
+                *sample = Sample::Withheld { place: texts.iter().position(is_source).map(|n| n as u32), is_binary };
+            }
+        }
     }
 
     /// Puts back what has been withheld, as far as it came from `transaction`, whose reason this is.
@@ -26,26 +37,6 @@ impl Reason {
                 && let Some(text) = texts.get(place as usize)
             {
                 *sample = Sample::of_bytes(text, is_binary);
-            }
-        }
-    }
-
-    fn withhold(&mut self, catalogue: &Catalogue, texts: &[&[u8]], keeps_primary_key: bool) {
-        let table = self.table_of_key(catalogue);
-        // The schema has the labels of enumerations, and dates and UUIDs are kept as numbers are.
-        let is_kept = |name: &str| {
-            table.and_then(|table| Some((table, table.column(name)?))).is_some_and(|(table, column)| {
-                !matches!(table.columns[column.index()].kind, Type::Text { .. } | Type::Char { .. } | Type::Bytes)
-                    || keeps_primary_key && table.primary_key.contains(&column)
-            })
-        };
-        for (column, sample) in self.samples() {
-            if let Sample::Text(start) | Sample::Bytes(start) = &*sample
-                && !column.is_some_and(is_kept)
-            {
-                let is_binary = matches!(sample, Sample::Bytes(_));
-                let is_source = |text: &&[u8]| text.starts_with(start) && Sample::of_bytes(text, is_binary) == *sample;
-                *sample = Sample::Withheld { place: texts.iter().position(is_source).map(|n| n as u32), is_binary };
             }
         }
     }
