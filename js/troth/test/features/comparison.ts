@@ -194,9 +194,8 @@ export class Comparison {
   }
 
   /** `proposer` must know today's schema. Without one, a new client proposes the change. */
-  async changeSchema(proposer?: Phone) {
+  async changeSchema(proposer?: Phone, change = this.workload.change()) {
     if (!proposer) await this.cluster.settle();
-    const change = this.workload.change();
     const expected = await runOn(this.postgres, [change.postgres ?? change.troth]);
     this.log.push(`${change.troth}${"error" in expected ? `, which fails: ${expected.error}` : ""}`);
     const hasChanged = await changeSchema(this.net, proposer ?? (await newPhone(this.net)), change.troth);

@@ -175,6 +175,15 @@ export const EVENTS: Event[] = [
   indexJob,
   indexJob,
   { name: "change of schema", play: async (scenario) => scenario.comparison.changeSchema(await scenario.proposer()) },
+  {
+    name: "new label",
+    async play(scenario) {
+      const { comparison } = scenario;
+      await comparison.changeSchema(await scenario.proposer(), comparison.workload.newLabel());
+      await scenario.interlude();
+      await comparison.write([comparison.workload.useNewestLabel()]);
+    },
+  },
   changeOfCommittee,
   changeOfCommittee,
   {

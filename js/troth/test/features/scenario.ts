@@ -16,6 +16,8 @@ import { Random } from "./random.js";
 import { Traffic } from "./traffic.js";
 
 const DEPTH_MAX = 3;
+/** The last reads labels as text, so its subscribers must plan again when a label is added. */
+const WATCHED = ["SELECT * FROM funds", "SELECT * FROM gifts", "SELECT id, kind::text, amount FROM gifts"];
 
 export interface Event {
   name: string;
@@ -150,7 +152,7 @@ export class Scenario {
   async #begin() {
     const { comparison, cluster } = this;
     for (const own of [await command(cluster.net), await fromPackage(cluster.net)]) {
-      for (const table of ["funds", "gifts"]) await comparison.query(`SELECT * FROM ${table}`, "watch", own);
+      for (const query of WATCHED) await comparison.query(query, "watch", own);
       await comparison.write([comparison.workload.insert()]);
       await comparison.write([comparison.workload.certainWrite()]);
       await comparison.query("SELECT * FROM whole", "save", own);

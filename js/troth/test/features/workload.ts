@@ -141,15 +141,22 @@ export class Workload extends Random {
       const column = this.pick(missing);
       return { troth: `ALTER TABLE ${table} ADD ${column} ${TYPES[column]}`, note: () => columns.push(column) };
     }
-    if (kind === 6) {
-      const label = `${this.pick(["gift", "loan"])}_${name}`;
-      return { troth: `ALTER TYPE flow ADD VALUE '${label}'`, note: () => this.#labels.push(label) };
-    }
+    if (kind === 6) return this.newLabel(name);
     if (kind === 7 && this.tables.size < TABLES_MAX) {
       const troth = `CREATE TABLE ${name} (id BIGINT PRIMARY KEY, charity BIGINT NOT NULL DEFAULT 1, fund BIGINT)`;
       return { troth, note: () => this.tables.set(name, ["fund"]) };
     }
     return this.#indexOrConstraint(table, name);
+  }
+
+  newLabel(name = `n${this.#names++}`): Change {
+    const label = `${this.pick(["gift", "loan"])}_${name}`;
+    return { troth: `ALTER TYPE flow ADD VALUE '${label}'`, note: () => this.#labels.push(label) };
+  }
+
+  /** A write that gives the newest label to a row of the subscribers' table. */
+  useNewestLabel(): string {
+    return `UPDATE gifts SET kind = '${this.#labels.at(-1)}' WHERE id % 2 = ${this.below(2)}`;
   }
 
   #indexOrConstraint(table: string, name: string): Change {
