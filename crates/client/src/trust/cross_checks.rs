@@ -1,4 +1,4 @@
-//! The record of a device's [cross-checks](crate::light_client::cross_check).
+//! The record of a device's cross-checks of all its addresses.
 
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use troth_model::Timestamp;
