@@ -3,23 +3,33 @@
 //! A statement cannot show what happened before its first day, but its opening balance can: an earlier file was cut, or a
 //! line was withdrawn or moved there. The ledger does not know the balance at which an account began, so the home remembers.
 
-use super::{period::Period, record, snapshot::Snapshot};
+use super::{period::Period, record};
 use crate::reader::{
     balances::Money,
     meaning::{Fingerprint, fingerprint},
 };
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
 };
+use troth_model::Height;
 
 const VERSION_1: &[u8] = b"troth import balances 1\n";
 
 pub struct Closings {
     path: PathBuf,
-    /// A balance is `None` if the day's statement had none.
-    pub by_day: BTreeMap<i64, Option<Money>>,
+    pub by_day: BTreeMap<i64, Closing>,
+    /// Whether the present statement has all of its first day.
+    pub begins_with_day: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Closing {
+    /// `None` if the day's statement had none.
+    balance: Option<Money>,
+    seen_at: Height,
 }
 
 /// How a statement's opening balance fits the earlier ones.
@@ -41,38 +51,41 @@ impl Closings {
         let label = period.source.formula.as_ref().map(|formula| &formula.label);
         let name = hex::encode(fingerprint(&(destination, label, &period.constants)));
         let path = home.join(name).with_extension("balances");
-        Ok(Self { by_day: record::load(&path, VERSION_1)?.unwrap_or_default(), path })
+        Ok(Self { by_day: record::load(&path, VERSION_1)?.unwrap_or_default(), path, begins_with_day: true })
     }
 
-    pub async fn judge(&self, period: &Period<'_>, snapshot: Snapshot<'_>) -> Result<Opening> {
+    pub fn judge(&self, period: &Period) -> Opening {
         let Some((days, &(opening, _))) = period.days.as_ref().zip(period.source.figures.balances.as_ref()) else {
-            return Ok(Opening::Unknown);
+            return Opening::Unknown;
         };
-        Ok(match self.by_day.range(..days.start()).next_back() {
-            Some((_, &closing)) if closing == Some(opening) => Opening::Agrees,
-            _ if self.by_day.get(days.start()) == Some(&Some(opening)) => Opening::WithinDay,
-            Some((&day, &Some(closing))) => {
-                // Another home may have imported the days between.
-                let between = period.among(period.during(&(day + 1..=days.start() - 1)));
-                let is_last = period.oldest_own(snapshot, between).await?.is_none();
-                if is_last { Opening::Differs { opening, day, closing } } else { Opening::Unknown }
-            }
+        let is_opening = |closing: &Closing| closing.balance == Some(opening);
+        match (self.by_day.range(..days.start()).next_back(), self.by_day.last_key_value()) {
+            (Some((_, closing)), _) if is_opening(closing) => Opening::Agrees,
+            // If later days are known too, an earlier line has changed by just the sum of the first day.
+            (_, Some((last, closing))) if last == days.start() && is_opening(closing) => Opening::WithinDay,
+            (Some((&day, &Closing { balance: Some(closing), .. })), _) => Opening::Differs { opening, day, closing },
             _ => Opening::Unknown,
-        })
+        }
     }
 
-    /// Puts the statement's balances in place of those of its days.
-    pub fn revise(&mut self, period: &Period, begins_with_day: bool) {
-        let Some(days) = &period.days else { return };
+    /// The height at which this day's balance was seen, and the first day that was known by then.
+    pub fn basis_of(&self, day: i64) -> (Height, i64) {
+        let seen_at = self.by_day[&day].seen_at;
+        (seen_at, self.by_day.iter().find(|(_, it)| it.seen_at <= seen_at).map_or(day, |(day, _)| *day))
+    }
+
+    /// Stores the statement's balances in place of those of its days. The table holds all of it at `seen_at`.
+    pub fn revise(mut self, period: &Period, seen_at: Height) -> Result<()> {
+        let Some(days) = &period.days else { return Ok(()) };
         self.by_day.retain(|day, _| !days.contains(day));
-        let Some((opening, closings)) = &period.source.figures.balances else {
-            return self.by_day.extend([(*days.start(), None), (*days.end(), None)]);
+        let balances = match &period.source.figures.balances {
+            Some((opening, closings)) => {
+                let before = self.begins_with_day.then_some((days.start() - 1, Some(*opening)));
+                closings.iter().map(|(&day, &closing)| (day, Some(closing))).chain(before).collect()
+            }
+            None => vec![(*days.start(), None), (*days.end(), None)],
         };
-        self.by_day.extend(begins_with_day.then_some((days.start() - 1, Some(*opening))));
-        self.by_day.extend(closings.iter().map(|(&day, &closing)| (day, Some(closing))));
-    }
-
-    pub fn store(&self) -> Result<()> {
+        self.by_day.extend(balances.into_iter().map(|(day, balance)| (day, Closing { balance, seen_at })));
         record::store(&self.path, VERSION_1, &self.by_day)
     }
 }

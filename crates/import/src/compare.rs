@@ -3,7 +3,7 @@
 use super::{
     Import,
     closings::{Closings, Opening},
-    overlap::{self, State},
+    overlap::{self, State, Stored},
     period::Period,
     progress::Progress,
     questions::{Answer, Case, describe},
@@ -60,7 +60,7 @@ impl Import<'_> {
         let mut closings =
             source.is_statement().then(|| Closings::read(self.home, self.destination(), &period)).transpose()?;
         let opening = match &closings {
-            Some(closings) => closings.judge(&period, snapshot).await?,
+            Some(closings) => self.judge_opening(snapshot, &period, closings).await?,
             None => Opening::Unknown,
         };
         let first_day = period.days.as_ref().map(|days| *days.start());
@@ -71,6 +71,8 @@ impl Import<'_> {
             continues: answers.add_all.map(|_| i64::MAX).or(first_day.filter(|_| opening == Opening::WithinDay)),
             adopts_before: 0,
             takes_equal_rows: equal_rows == Some(Answer::Same) && source.by_values().is_none(),
+            ignores_zeros: answers.leading_zeros.or(equal_rows).map(|answer| answer == Answer::Same),
+            doubts_references: false,
         };
         // The same account may have had other constants.
         let is_same_account = answers.account == Some(Answer::Same) && source.by_values().is_some();
@@ -78,11 +80,12 @@ impl Import<'_> {
             true => Condition::And(vec![period.owner.clone(), period.whole()]),
             false => period.among(period.whole()),
         };
-        let mut rows = overlap::rows(snapshot, sought, source.formula.as_ref().map(|it| it.place), self.home).await?;
-        if let Some(reversals) = Reversals::of(self.id, &period) {
-            rows = reversals.apply(snapshot, &period, rows, self.home).await?;
-        }
+        let rows = self.rows_of(snapshot, &period, sought).await?;
         let (mut lines, mut findings) = reconcile(snapshot, &period, &rows, terms, self.home).await?;
+        if findings.believed > 0 && equal_rows.is_none() && findings.has_copied_days() {
+            terms.doubts_references = true;
+            (lines, findings) = reconcile(snapshot, &period, &rows, terms, self.home).await?;
+        }
         // A finished import whose lines equal rows under other ids was told that those are the account's.
         let was_same_account = is_finished && !findings.equals.is_empty() && findings.last_change == 0;
         if is_same_account || was_same_account && source.by_values().is_some() {
@@ -106,8 +109,39 @@ impl Import<'_> {
             answers.check_plan(&case)?;
         }
         closings.take_if(|_| !findings.missing.is_empty() && answers.replace.is_none());
-        closings.iter_mut().for_each(|closings| closings.revise(&period, terms.continues.is_none()));
+        closings.iter_mut().for_each(|closings| closings.begins_with_day = terms.continues.is_none());
         Ok(Compared { period, lines, findings, closings })
+    }
+
+    /// The `sought` rows of the period, as its reversals have left them.
+    async fn rows_of(&self, snapshot: Snapshot<'_>, period: &Period<'_>, sought: Condition) -> Result<Run<Stored>> {
+        let rows =
+            overlap::rows(snapshot, sought, period.source.formula.as_ref().map(|it| it.place), self.home).await?;
+        match Reversals::of(self.id, period) {
+            Some(reversals) => reversals.apply(snapshot, period, rows, self.home).await,
+            None => Ok(rows),
+        }
+    }
+
+    /// A remembered balance says nothing once another import has corrected the days before it, or filled those after it.
+    async fn judge_opening(&self, snapshot: Snapshot<'_>, period: &Period<'_>, closings: &Closings) -> Result<Opening> {
+        let opening = closings.judge(period);
+        let (Opening::Differs { day, .. }, Some(days), Some(formula)) =
+            (opening, &period.days, period.source.by_values())
+        else {
+            return Ok(opening);
+        };
+        let (seen_at, first_day) = closings.basis_of(day);
+        let earlier = Period { days: Some(first_day..=days.start() - 1), ..period.clone() };
+        let outdates = |Stored { state, version }: Stored| {
+            let is_news = match state {
+                State::Gone => version.until > Some(end_of(seen_at)),
+                _ => version.since > end_of(seen_at) || period.source.day_of(self.table, &version.row) > Some(day),
+            };
+            is_news && !formula.own_ids(&[&version.row], 0).is_empty()
+        };
+        let rows = self.rows_of(snapshot, &earlier, earlier.among(earlier.whole())).await?;
+        Ok(if rows.items().process_results(|mut rows| rows.any(outdates))? { Opening::Unknown } else { opening })
     }
 
     /// Fails if rows that are not the account's by their ids may be so all the same, under an earlier label or mapping.

@@ -13,6 +13,7 @@ use troth_model::{Comparison, Condition, Table, Value};
 /// A condition names no more of a file's times than this.
 const TIMES_MAX: usize = 256;
 
+#[derive(Clone)]
 pub struct Period<'a> {
     pub table: &'a Table,
     pub source: &'a Source,
@@ -23,7 +24,7 @@ pub struct Period<'a> {
     pub owner: Condition,
     /// The places and values of the mapping's constants.
     pub constants: Vec<(usize, Value)>,
-    has_undated_line: bool,
+    pub has_undated_line: bool,
 }
 
 impl<'a> Period<'a> {
@@ -90,6 +91,12 @@ impl<'a> Period<'a> {
 
     pub fn start_of(&self, day: i64) -> Option<Value> {
         reader::start_of_day(day, &self.table.declared()[self.source.time_place?].kind, &self.source.options)
+    }
+
+    /// How long after the start of its day a row's time is, in the unit of its column.
+    pub fn time_of_day(&self, row: &[Value]) -> Option<i64> {
+        let midnight = self.start_of(self.source.day_of(self.table, row)?)?;
+        Some(row[self.source.time_place?].cell().int()? - midnight.cell().int()?)
     }
 
     /// The oldest of the `rows` whose id was made under the mapping's label.

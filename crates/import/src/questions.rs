@@ -48,9 +48,12 @@ pub struct Answers {
     /// Whether the rows of the statement's days that have another label or mapping are of the same account [default: ask]
     #[arg(long, value_enum, value_name = "WHICH", help_heading = HEADING)]
     pub account: Option<Answer>,
-    /// Whether a line is the stored row that has its values, but another reference or key, as 007 is for 7 [default: ask]
-    #[arg(long, alias = "leading-zeros", value_enum, value_name = "WHICH")]
+    /// Whether a line is the stored row that has its values, but another reference or none [default: ask if in doubt]
+    #[arg(long, value_enum, value_name = "WHICH")]
     pub equal_rows: Option<Answer>,
+    /// Whether a line with the key or reference 7 is the stored row with 007, or the reverse [default: ask]
+    #[arg(long, value_enum, value_name = "WHICH")]
+    pub leading_zeros: Option<Answer>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -121,6 +124,13 @@ impl Answers {
         let Case { period, findings, .. } = *case;
         if case.is_finished && findings.added == 0 && self.replace.is_none() {
             return Ok(());
+        }
+        if let (Some((line, stored)), None) = (&findings.but_for_zeros, self.leading_zeros.or(self.equal_rows)) {
+            bail!(
+                "line {line} equals the stored row ({}), whose key or reference differs only in its zeros. Give \
+                 --leading-zeros same if such lines are those rows, or --leading-zeros new if they are further ones",
+                describe(period, stored.latest())
+            );
         }
         if let (Some((line, stored)), None, None) =
             (findings.equals.first_key_value(), self.equal_rows, period.source.by_values())

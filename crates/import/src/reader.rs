@@ -36,10 +36,11 @@ mod totals;
 mod truncation;
 mod workbook;
 
-pub use id_formula::IdFormula;
+pub use id_formula::{IdFormula, SPARE_OCCURRENCES};
 pub use ids::Origin;
 pub use mapping::Mapping;
 pub use options::Options;
+pub use spellings::Style;
 pub use time::{day_of, local_seconds, start_of_day};
 
 use anyhow::{Context, Result, anyhow, ensure};

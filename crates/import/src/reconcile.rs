@@ -26,6 +26,9 @@ use std::{
 };
 use troth_model::Value;
 
+/// Fewer different lines than this are ordinary equal gifts, as where two exports split a day.
+const COPIES_MIN: u64 = 3;
+
 /// What is known beyond the file and the table. Its numbers are versions.
 #[derive(Clone, Copy)]
 pub struct Terms {
@@ -37,6 +40,10 @@ pub struct Terms {
     pub adopts_before: i128,
     /// Whether a line is the equal row that has another key.
     pub takes_equal_rows: bool,
+    /// Whether a line with the key or reference 7 is the row with 007. It is `None` until the user has said.
+    pub ignores_zeros: Option<bool>,
+    /// Whether a line may be an equal row under any other reference. Otherwise its own reference is believed.
+    pub doubts_references: bool,
 }
 
 /// How the file and the baseline compare on one day.
@@ -47,6 +54,9 @@ pub struct Day {
     pub first_unsure: Option<u64>,
     /// The first line with no key that is added.
     pub first_added: Option<u64>,
+    /// How many different lines with references equal rows under others, and whether any line does not.
+    pub copies: u64,
+    pub has_original: bool,
 }
 
 #[derive(Default)]
@@ -56,6 +66,10 @@ pub struct Findings {
     pub missing: Vec<Stored>,
     /// The added lines that equal rows under other ids or keys, by their numbers.
     pub equals: BTreeMap<u64, Stored>,
+    /// An added line that equals a row whose key or reference differs from its own only in zeros.
+    pub but_for_zeros: Option<(u64, Stored)>,
+    /// How many added lines equal rows under other references, and were believed to be further ones.
+    pub believed: u64,
     pub days: BTreeMap<Option<i64>, Day>,
     pub has_keyless_line: bool,
     /// When the account's first row here was written, and the first that is not the account's.
@@ -63,6 +77,13 @@ pub struct Findings {
     pub oldest_other: Option<i128>,
     /// The last write to a missing row, or to one that an added line would bring back.
     pub last_change: i128,
+}
+
+impl Findings {
+    /// Whether whole days of the file are stored under other references, as after a change of label.
+    pub fn has_copied_days(&self) -> bool {
+        self.days.values().filter(|day| !day.has_original).map(|day| day.copies).sum::<u64>() >= COPIES_MIN
+    }
 }
 
 struct Reconciler<'a> {
@@ -84,7 +105,7 @@ pub async fn reconcile(
 ) -> Result<(Run<Line>, Findings)> {
     let Period { table, source, .. } = *period;
     let key = repeats::lookup_key(table, &source.filled_places).unwrap_or(&table.primary_key);
-    let keys = Keys::new(source, key);
+    let keys = Keys::new(source, key, terms.ignores_zeros);
     let mut this = Reconciler { period, terms, keys, findings: Findings::default(), claimed: HashSet::new() };
     // Only one of a line and its row may have the reference, so that is not among the values that they must share.
     let is_reference = |&place: &usize| {
@@ -96,7 +117,7 @@ pub async fn reconcile(
         rest.push((line?, false))?;
     }
     overlap::for_each_set(table, &places, (rows, &source.lines), dir, |rows, lines| this.pair(rows, lines, &mut rest))?;
-    this.keys.end_pairing();
+    this.findings.but_for_zeros = this.keys.but_for_zeros.take();
     let updated = this.find_updated(snapshot).await?;
 
     let (mut lines, mut added) = (Spool::new(dir)?, HashSet::new());
@@ -133,7 +154,9 @@ impl Reconciler<'_> {
             formula.iter().flat_map(|it| rows.iter().map(|row| row.version.row[it.place].clone())),
         );
         let last_end = rows.iter().filter(|stored| stored.state == State::Gone).filter_map(|it| it.version.until).max();
-        let (own, others) = self.sort_rows(rows, lines.len());
+        let (count, has_references) = (lines.len(), formula.is_none() && self.period.source.formula.is_some());
+        let day = lines.first().map(|line| self.period.source.day_of(self.period.table, line.sound()));
+        let (own, others) = self.sort_rows(rows, count);
         let (keyed, mut keyless): (Vec<_>, Vec<_>) =
             lines.into_iter().partition(|line| self.keys.has_key(line.sound()));
         let (pairs, others) = self.keys.pair(keyed, others);
@@ -143,6 +166,13 @@ impl Reconciler<'_> {
                 Some(stored) => self.keep_keyed(line, &stored, rest)?,
                 None => new.push(line),
             }
+        }
+
+        if let Some(day) = day.filter(|_| has_references) {
+            let day = self.findings.days.entry(day).or_default();
+            let is_copy = new.len() == count && others.len() >= count;
+            day.copies += u64::from(is_copy);
+            day.has_original |= !is_copy;
         }
 
         self.findings.has_keyless_line |= !keyless.is_empty();
@@ -180,6 +210,13 @@ impl Reconciler<'_> {
                     self.findings.kept += 1;
                     continue;
                 }
+                Some(stored) if own.is_some() && kind == Some(own) => {
+                    // A spreadsheet never makes 01 of 001.
+                    if self.keys.is_bare(line.sound()) || self.keys.is_bare(&stored.version.row) {
+                        self.keys.but_for_zeros.get_or_insert((line.number, stored));
+                    }
+                }
+                Some(_) if has_references && !self.terms.doubts_references => self.findings.believed += 1,
                 equal => self.findings.equals.extend(equal.map(|stored| (line.number, stored))),
             }
             if let (Some(formula), Ok(row)) = (formula, &mut line.row)
@@ -227,10 +264,7 @@ impl Reconciler<'_> {
 
     fn keep(&mut self, line: &Line, stored: &Stored) {
         self.findings.kept += 1;
-        let Period { table, source, .. } = *self.period;
-        let midnight = source.day_of(table, line.sound()).and_then(|day| self.period.start_of(day));
-        let has_clock =
-            midnight.zip(source.time_place).is_some_and(|(midnight, place)| line.sound()[place] != midnight);
+        let has_clock = self.period.time_of_day(line.sound()).is_some_and(|time| time != 0);
         if !has_clock && stored.version.since <= self.terms.baseline {
             let first = &mut self.day(line.sound()).first_unsure;
             *first = first.iter().chain([&line.number]).min().copied();

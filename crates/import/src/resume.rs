@@ -128,8 +128,19 @@ impl Import<'_> {
             self.bar.set_message("sending");
             let sent = sender.send_all(plan.groups()?, progress, record).await;
             if sent.is_err() || !sender.is_overtaken.get() {
-                let closings = compared.and_then(|compared| compared.closings).filter(|_| progress.bad == 0);
-                return Ok(sent.and_then(|()| closings.map_or(Ok(()), |closings| closings.store())));
+                let Some(Compared { period, closings, .. }) =
+                    compared.filter(|_| sent.is_ok() && source.is_statement())
+                else {
+                    return Ok(sent);
+                };
+                let snapshot = Snapshot::newest(self.light_client, self.table).await?;
+                // With no guard, another home may have stored the same lines meanwhile. The later of the two sees that here.
+                if sender.guard.borrow().is_none() {
+                    let checked = self.compare(source, snapshot, began, false).await;
+                    checked.context("the file was imported, but others have meanwhile written rows of its account")?;
+                }
+                let closings = closings.filter(|_| progress.bad == 0);
+                return Ok(closings.map_or(Ok(()), |closings| closings.revise(&period, snapshot.height)));
             }
         }
     }
@@ -141,6 +152,12 @@ impl Import<'_> {
                 self.note(&format!("The table already holds {} of the file.", show::count(kept, "line")))
             }
             None => {}
+        }
+        if let Some(count) = compared.map(|it| it.findings.believed).filter(|&count| count > 0) {
+            self.note(&format!(
+                "New, but equal to rows with other references or labels: {}.",
+                show::count(count, "line")
+            ));
         }
     }
 

@@ -135,7 +135,7 @@ impl Sender<'_> {
                 Some(bytes) => SignedTransaction::decode(self.network, bytes)?,
                 None => {
                     let rows = groups.iter().flat_map(|group| group.rows.iter().cloned()).collect();
-                    self.sign_guarded(vec![Statement::Insert { table: self.table, rows }]).await?
+                    self.sign_guarded(vec![Statement::Insert { table: self.table, rows }], None).await?
                 }
             };
             *signed = Some(transaction.bytes().to_vec());
@@ -144,9 +144,15 @@ impl Sender<'_> {
         Ok(round)
     }
 
-    pub async fn sign_guarded(&self, statements: Vec<Statement>) -> Result<SignedTransaction> {
+    /// The guard covers the `further` rows too.
+    pub async fn sign_guarded(
+        &self,
+        statements: Vec<Statement>,
+        further: Option<Condition>,
+    ) -> Result<SignedTransaction> {
         // Reads name only a height, and others may have written after this import's last transaction in the same block.
         let reads = self.guard.borrow().clone().map(|(rows, version)| {
+            let rows = further.into_iter().fold(rows, |rows, further| Condition::Or(vec![rows, further]));
             let is_later = Condition::Compare(ColumnId::SINCE, Comparison::Greater, version.0.into());
             let range = Range { table: self.table, condition: Condition::And(vec![rows, is_later]), last: None };
             Reads { height: Height(version.height().0.saturating_sub(1)), ranges: vec![range] }

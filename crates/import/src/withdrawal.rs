@@ -13,7 +13,7 @@ use super::{
     snapshot::{RowVersion, Snapshot, holding_any, values_in},
     source::Line,
 };
-use crate::reader::{IdFormula, column_at, place};
+use crate::reader::{self, IdFormula, SPARE_OCCURRENCES, column_at, place};
 use anyhow::{Context, Result, bail};
 use itertools::Itertools;
 use std::{collections::HashMap, path::Path};
@@ -21,9 +21,6 @@ use troth_model::{Cell, ColumnId, Condition, RuleKind, Statement, Table, TableId
 
 /// A transaction ends with the day on which it has reached half of this, or else when it is full.
 const CHANGES_MAX: Size = Size { rows: 400, bytes: 200 << 10 };
-/// The corrected line of a closed period is sought among so many equal ones, and under so many days.
-const OCCURRENCES_MAX: u64 = 16;
-const DAYS_MAX: usize = 400;
 
 /// How a table's entries are reversed.
 pub struct Reversals<'a> {
@@ -72,7 +69,7 @@ impl<'a> Reversals<'a> {
             Ok(())
         };
         snapshot.for_each_version(period.among(sought), visit).await?;
-        let redated = self.redated(snapshot, period, reversals.values().filter(|_| link.is_some())).await?;
+        let redated = self.redated(snapshot, period, reversals.values().filter(|_| link.is_some()), &rows).await?;
         let mut marked = Spool::new(dir)?;
         let is_entry = |stored: &Stored| link.is_none_or(|(link, _)| stored.latest()[link] == Value::Null);
         for stored in rows.items().filter_ok(is_entry).chain(redated.into_iter().map(Ok)) {
@@ -90,29 +87,57 @@ impl<'a> Reversals<'a> {
         Ok(marked.end_run()?)
     }
 
-    /// Such a correction has the time of a reversal, and the id that was made with its line's own time.
+    /// Such a correction was written together with a reversal. It has its line's time of day, and the id that was made
+    /// with its line's own date. `stored` are the rows of the period.
     async fn redated(
         &self,
         snapshot: Snapshot<'_>,
         period: &Period<'_>,
         reversals: impl Iterator<Item = &RowVersion>,
+        stored: &Run<Stored>,
     ) -> Result<Vec<Stored>> {
-        let Some((time, days)) = period.source.time_place.zip(period.days.clone()) else { return Ok(Vec::new()) };
-        let later = reversals.map(|it| it.row[time].clone()).filter(|at| Some(at) > period.times.first()).unique();
-        let midnights = days.take(DAYS_MAX).filter_map(|day| period.start_of(day));
-        let (times, mut found) = (midnights.chain(period.times.iter().cloned()).unique().collect_vec(), Vec::new());
-        for chunk in &later.chunks(256) {
-            let visit = |mut version: RowVersion| {
-                let booked = version.row.clone();
-                let is_own = times.iter().filter(|&own| *own < booked[time] && version.until.is_none()).any(|own| {
-                    version.row[time] = own.clone();
-                    let series = self.formula.present_series(&[], &version.row);
-                    (0..OCCURRENCES_MAX).any(|n| self.formula.nth(&series, n) == booked[self.formula.place])
-                });
-                found.extend(is_own.then_some(Stored { state: State::Became(booked), version }));
+        let Period { table, source, .. } = *period;
+        let Some((time, days)) = source.time_place.zip(period.days.clone()) else { return Ok(Vec::new()) };
+        let later = reversals.filter(|it| source.day_of(table, &it.row) > Some(*days.start()));
+        let mut candidates = Vec::new();
+        for chunk in &later.map(|it| Value::Int(it.since as i64)).unique().chunks(256) {
+            let visit = |version: RowVersion| {
+                let is_reversal = version.row[place(self.link[0].0)] != Value::Null;
+                candidates.extend((version.until.is_none() && !is_reversal).then_some(version));
                 Ok(())
             };
-            snapshot.for_each_version(period.among(Condition::among(column_at(time), chunk.collect())), visit).await?;
+            snapshot.for_each_version(period.among(Condition::among(ColumnId::SINCE, chunk.collect())), visit).await?;
+        }
+        let contents = |row: &[Value]| self.formula.present_series(&[], row).contents;
+        let mut equal_rows = HashMap::<_, usize>::new();
+        for row in stored.items().take_while(|_| !candidates.is_empty()) {
+            *equal_rows.entry(contents(&row?.version.row)).or_default() += 1;
+        }
+        let midnights = Vec::from_iter(days.filter_map(|day| period.start_of(day)?.cell().int()));
+        let mut found = Vec::new();
+        // The candidates of a set differ only in their ids and the days on which they were booked.
+        let clock = |row: &[Value]| period.time_of_day(row).unwrap_or(0);
+        let at = |row: &[Value], midnight: i64| {
+            let mut row = row.to_vec();
+            row[time] = Value::Int(midnight + clock(&row));
+            row
+        };
+        for set in candidates.into_iter().into_group_map_by(|it| contents(&at(&it.row, 0))).into_values() {
+            let (first, count) = (set[0].row.clone(), set.len());
+            let mut by_id =
+                HashMap::<_, _>::from_iter(set.into_iter().map(|it| (it.row[self.formula.place].clone(), it)));
+            for row in midnights.iter().map(|&midnight| at(&first, midnight)) {
+                let series = self.formula.present_series(&[], &row);
+                let occurrences = count + equal_rows.get(&series.contents).unwrap_or(&0) + SPARE_OCCURRENCES;
+                for mut version in (0..occurrences as u64).filter_map(|n| by_id.remove(&self.formula.nth(&series, n))) {
+                    let booked = version.row.clone();
+                    version.row[time] = row[time].clone();
+                    found.extend((version.row != booked).then_some(Stored { state: State::Became(booked), version }));
+                }
+                if by_id.is_empty() {
+                    break;
+                }
+            }
         }
         Ok(found)
     }
@@ -182,15 +207,23 @@ pub async fn replace(
                     continue;
                 }
             };
-            today
-                .iter()
-                .filter(|(n, today)| own[*n] < *today && is_closed(table, own, now))
-                .for_each(|(n, today)| row[*n] = today.clone());
+            if let Some((n, today)) =
+                today.as_ref().filter(|(n, today)| row[*n] < *today && is_closed(table, &row, now))
+            {
+                row[*n] = match present {
+                    Some(_) => today.clone(),
+                    None => redate(period, (*n, today), &row, now),
+                };
+            }
             rows.push(row);
         }
         statements.extend((!rows.is_empty()).then_some(Statement::Insert { table: sender.table, rows }));
         let withdrawn = chunk.iter().filter(|(.., present)| present.is_some()).count() as u64;
-        match sender.send(&[sender.sign_guarded(statements).await?], false).await? {
+        // A killed run or another home may make this very correction, whose rows need not have any of the file's times.
+        let reversal = reversals.as_ref().zip(chunk.iter().find_map(|(.., present)| *present)).map(|(it, entry)| {
+            period.among(Condition::equal(column_at(it.formula.place), it.formula.reversal_id(entry)))
+        });
+        match sender.send(&[sender.sign_guarded(statements, reversal).await?], false).await? {
             (_, Some(reason)) => bail!("{reason}; run this again then to go on"),
             _ if sender.is_overtaken.get() => break,
             (fates, _) => match &fates[0] {
@@ -201,6 +234,21 @@ pub async fn replace(
         }
     }
     Ok(done)
+}
+
+/// The line's time of day on this day, or on the day before if the table takes no time in the future.
+fn redate(period: &Period, (place, today): (usize, &Value), line: &[Value], now: Timestamp) -> Value {
+    let day = reader::day_of(today, &period.table.declared()[place].kind, &period.source.options);
+    let days = day.into_iter().flat_map(|day| [day, day - 1]);
+    let mut times =
+        days.filter_map(|day| Some(Value::Int(period.start_of(day)?.cell().int()? + period.time_of_day(line)?)));
+    let mut row = line.to_vec();
+    let is_open = |time: &Value| {
+        row[place] = time.clone();
+        !is_closed(period.table, &row, now)
+    };
+    // If neither will do, the servers reject the line under its own date, and say why.
+    times.find(is_open).unwrap_or_else(|| line[place].clone())
 }
 
 /// Whether a `CHECK` that reads the clock refuses the row.

@@ -12,7 +12,7 @@ use troth_model::{Hash, Table, Type, Uuid, Value, wire};
 
 const OWNER_DIGITS_MAX: u8 = 4;
 /// Some of a series of equal lines may have been rejected, so ids are tried this far beyond those that can be counted.
-const SPARE_OCCURRENCES: usize = 8;
+pub const SPARE_OCCURRENCES: usize = 8;
 
 #[derive(Clone)]
 pub struct IdFormula {

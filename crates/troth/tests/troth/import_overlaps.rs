@@ -66,7 +66,7 @@ fn a_line_is_found_however_either_file_spelt_it() {
     expect_success(&import(&site, "savings", &["5,123,1,"], &["--account", "new"]), &["1 row imported"]);
     expect_success(&import(&site, "references", &["6,\"Gift  \",7,0042"], &[]), &["1 row imported"]);
     expect_success(
-        &import(&site, "references", &["6,Gift,7,42", "6,Gift,7,43"], &["--equal-rows", "same"]),
+        &import(&site, "references", &["6,Gift,7,42", "6,Gift,7,43"], &["--leading-zeros", "same"]),
         &["1 row imported", "holds 1 line"],
     );
 }
@@ -100,13 +100,12 @@ fn references_that_differ_in_their_zeros_are_not_taken_for_one_unasked() {
 
 fn expect_zeros_to_tell_keys_apart(site: &Site, mapping: &str) {
     let import = |key: &str, options: &[&str]| import(site, mapping, &[&format!("1,Gift,9,{key}")], options);
-    expect_success(&import("01", &[]), &["1 row imported"]);
-    expect_success(&import("2", &["--equal-rows", "new"]), &["1 row imported"]);
-    for (key, answer, result) in
-        [("001", "new", "1 row imported"), ("1", "same", "0 rows imported"), ("02", "new", "1 row imported")]
-    {
-        import(key, &[]).expect_complaint(&["line 2", "--equal-rows"]);
-        expect_success(&import(key, &["--equal-rows", answer]), &[result]);
+    for key in ["01", "001", "2"] {
+        expect_success(&import(key, &[]), &["1 row imported"]);
+    }
+    for (key, answer, result) in [("1", "same", "0 rows imported"), ("02", "new", "1 row imported")] {
+        import(key, &[]).expect_complaint(&["line 2", "--leading-zeros"]);
+        expect_success(&import(key, &["--leading-zeros", answer]), &[result]);
     }
 }
 

@@ -40,6 +40,11 @@ fn import(site: &Site, lines: &str, options: &[&str]) -> Output {
     site.run(&[&mapped("a.csv", "bank.toml"), options].concat())
 }
 
+/// The command of another computer.
+fn elsewhere(file: &str) -> Vec<&str> {
+    mapped(file, "bank.toml").into_iter().map(|arg| if arg == "home" { "other" } else { arg }).collect()
+}
+
 fn replace(site: &Site, lines: &str) -> Output {
     answer("--replace", |answer| import(site, lines, &[&["--unchecked"], answer].concat()))
 }
@@ -76,11 +81,64 @@ fn an_opening_balance_shows_what_has_changed_before_the_first_line() {
     // The evening's export goes on where the morning's ended, and then another home fills a gap.
     expect_success(&import(&site, "4,Di,1,116\n5,Ed,2,118", &[]), &["2 rows imported"]);
     write(&site, "6,Flo,2,120");
-    let elsewhere = mapped("a.csv", "bank.toml").into_iter().map(|arg| if arg == "home" { "other" } else { arg });
-    expect_success(&site.run(&Vec::from_iter(elsewhere)), &["1 row imported"]);
+    expect_success(&site.run(&elsewhere("a.csv")), &["1 row imported"]);
     until("this home has seen that", || count(&site) == 6);
     expect_success(&import(&site, "7,Gus,3,123", &[]), &["1 row imported"]);
     assert_eq!(site.rows(SUMS), json!([[7, 2300]]));
+}
+
+#[test]
+fn a_late_gift_as_large_as_the_first_day_is_not_taken_for_a_split_day() {
+    let site = site("", "");
+    expect_success(&import(&site, "1,Ana,5,105\n2,Bo,25,130\n3,Cy,9,139", &[]), &[]);
+    import(&site, "2,Bo,25,155\n3,Cy,9,164\n4,Di,1,165", &[]).expect_complaint(&["opens at 130"]);
+    assert_eq!(count(&site), 3);
+}
+
+#[test]
+fn a_balance_is_forgotten_once_another_home_has_corrected_an_earlier_day() {
+    for rules in ["", "REVOKE UPDATE, DELETE ON entries FROM PUBLIC;"] {
+        let site = site(rules, "");
+        expect_success(&import(&site, "1,Ana,5,5\n2,Bo,7,12\n3,Cy,9,21\n4,Di,1,22", &[]), &[]);
+        write(&site, "1,Ana,5,5\n3,Cy,9,14");
+        expect_success(&answer("--replace", |answer| site.run(&[&elsewhere("a.csv"), answer].concat())), &[]);
+        until("this home has seen that", || site.rows("SELECT sum(amount) FROM entries") == json!([[1500]]));
+        expect_success(&import(&site, "4,Di,1,15\n5,Ed,2,17", &[]), &["1 row imported"]);
+    }
+}
+
+#[test]
+fn two_homes_make_a_correction_of_a_closed_month_once() {
+    let statement = |amount| format!("2020-03-01,Ana,5\n2020-03-02,Bo,{amount}\n2020-03-03,Cy,9");
+    let site = site(include_str!("../../../../examples/openhand/closed-books.sql"), &statement(7));
+    let asked = import(&site, &statement(8), &[]);
+    let (front, options) = (front(&site, 0), ["--unchecked", "--replace", plan_for(&asked, "--replace").unwrap()]);
+    let mut first = site.troth(&[&elsewhere("a.csv"), &options[..], &["--server", &front]].concat()).spawn().unwrap();
+    until("the first import has signed the correction", || site.path("held").exists());
+    expect_success(&import(&site, &statement(8), &options), &["1 row withdrawn"]);
+    site.write("go", "");
+    assert!(first.wait().unwrap().success());
+    assert_eq!(site.rows(SUMS), json!([[5, 2200]]));
+}
+
+#[test]
+fn the_corrections_of_a_closed_month_are_found_again() {
+    let rules = include_str!("../../../../examples/openhand/closed-books.sql");
+    let statement = |middle: &str| format!("2020-03-01,Ana,5\n{middle}2020-03-03,Cy,9");
+    let site = site(rules, &statement("2020-03-02T10:15:00Z,Bo,7\n"));
+    let equal = |text: &str, count| format!("2020-03-02,{text},1\n").repeat(count);
+    for (middle, pounds) in [
+        ("2020-03-02T10:15:00Z,Bo,8\n".into(), 22),
+        ("2020-03-02T23:59:59Z,Bo,6\n".into(), 20),
+        (equal("Gift", 40), 54),
+        (equal("Card", 30), 44),
+        (equal("Card", 2), 16),
+        (String::new(), 14),
+    ] {
+        expect_success(&replace(&site, &statement(&middle)), &["withdrawn"]);
+        assert_eq!(site.rows("SELECT sum(amount) FROM entries"), json!([[pounds * 100]]), "{middle}");
+    }
+    assert_eq!(site.rows("SELECT sum(amount) FROM entries WHERE at < '2021-01-01'"), json!([[2100]]));
 }
 
 #[test]
@@ -209,7 +267,7 @@ fn two_homes_that_import_at_once_store_each_line_once() {
         let site = site("", "");
         write(&site, &busy_days(wording));
         let front = front(&site, 0);
-        let elsewhere = mapped("a.csv", "bank.toml").into_iter().map(|arg| if arg == "home" { "other" } else { arg });
+        let elsewhere = elsewhere("a.csv").into_iter();
         let mut first =
             site.troth(&Vec::from_iter(elsewhere.chain(["--unchecked", "--server", &front]))).spawn().unwrap();
         until("the first import has made its plan", || site.path("held").exists());
@@ -220,35 +278,50 @@ fn two_homes_that_import_at_once_store_each_line_once() {
     }
 }
 
+/// A front at which another row of the first day is written before each transaction. Before the fourth, which has no
+/// guard, it also runs the `rival`.
+fn busy_front(site: &Site, rival: &[&str]) -> String {
+    let (server, seen, next) = (url(site, 0), Mutex::new(Vec::new()), site.path("next.sql"));
+    let insert = "sql --network net/network.json --key net/keys/charity-1.key --home other -f next.sql";
+    let insert = Mutex::new(site.troth(&Vec::from_iter(insert.split(' '))));
+    let rival = Mutex::new(site.troth(rival));
+    relay(move |request| {
+        if request.target.contains("/v1/submit") {
+            let mut seen = seen.lock().unwrap();
+            if !seen.contains(&request.body) {
+                seen.push(request.body.clone());
+                let columns = "id, charity, fund, kind, amount, at";
+                let id = seen.len();
+                let sql = format!("INSERT INTO entries ({columns}) VALUES ({id}, 1, 1, 'donation', 0, '2026-03-01');");
+                std::fs::write(&next, sql).ok()?;
+                insert.lock().unwrap().output().ok()?;
+                if id == 4 {
+                    rival.lock().unwrap().output().ok()?;
+                }
+            }
+        }
+        request.pass_to(&server)
+    })
+}
+
 #[test]
 fn a_statement_is_stored_although_others_keep_writing_in_its_days() {
     let site = site("", "");
-    let (server, seen) = (url(&site, 0), Mutex::new(0));
-    let insert = Mutex::new(site.troth(&[
-        "sql",
-        "--network",
-        "net/network.json",
-        "--key",
-        "net/keys/charity-1.key",
-        "--home",
-        "other",
-        "-f",
-        "next.sql",
-    ]));
-    let next = site.path("next.sql");
-    let front = relay(move |request| {
-        if request.target.contains("/v1/submit") {
-            let mut id = seen.lock().unwrap();
-            *id += 1;
-            let sql = format!(
-                "INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES ({id}, 1, 1, 'donation', 0, '2026-03-01');"
-            );
-            std::fs::write(&next, sql).ok()?;
-            insert.lock().unwrap().output().ok()?;
-        }
-        request.pass_to(&server)
-    });
+    let front = busy_front(&site, &["--version"]);
     expect_success(&import(&site, "1,Ana,5,5", &["--server", &front]), &["1 row imported"]);
+    assert_eq!(site.rows("SELECT sum(amount) FROM entries"), json!([[500]]));
+}
+
+#[test]
+fn an_import_that_has_dropped_its_guard_reports_what_another_home_has_doubled() {
+    let site = site("", "");
+    site.write("b.csv", "Date,Details,Value,Balance\n2026-03-01,ANA,5,5\n");
+    let elsewhere = elsewhere("b.csv").into_iter();
+    let front = busy_front(&site, &Vec::from_iter(elsewhere.chain(["--account", "new"])));
+    let asked = import(&site, "1,Ana,5,5", &["--server", &front]);
+    asked.expect_complaint(&["others have meanwhile written", "missing 1"]);
+    let replaced = import(&site, "1,Ana,5,5", &["--replace", plan_for(&asked, "--replace").unwrap()]);
+    expect_success(&replaced, &["1 row withdrawn"]);
     assert_eq!(site.rows("SELECT sum(amount) FROM entries"), json!([[500]]));
 }
 

@@ -57,8 +57,8 @@ fn a_reference_is_found_however_each_of_its_cells_is_written() {
     let both_orders = cases.into_iter().flat_map(|(from, one, other)| [(from, one, other), (from, other, one)]);
     for (label, (from, first, second)) in both_orders.enumerate() {
         map_id(&site, &format!("id = {{ make-id = '{label}', from = {from} }}"));
-        expect_success(&import(&site, first, &["--equal-rows", "new"]), &["1 row imported"]);
-        expect_success(&import(&site, second, &["--equal-rows", "same"]), &[]);
+        expect_success(&import(&site, first, &[]), &["1 row imported"]);
+        expect_success(&import(&site, second, &["--leading-zeros", "same"]), &[]);
         assert_eq!(count(&site), label as u64 + 1, "{first} and then {second}");
     }
 }
@@ -72,11 +72,29 @@ fn references_that_only_look_alike_are_all_stored() {
     );
     expect_success(&import(&site, "2026-03-04,,1,,25\n2026-01-11,,A 1,,25", &[]), &["2 rows imported"]);
     let others = "2026-04-03,,1,,25\n2026-03-04,,10,,25\n2026-11-01,,A 1,,25\n2026-01-11,,A1,,25";
-    import(&site, others, &[]).expect_complaint(&["equal 2 lines", "--equal-rows new"]);
-    expect_success(&import(&site, others, &["--equal-rows", "new"]), &["4 rows imported"]);
+    expect_success(&import(&site, others, &[]), &["4 rows imported", "other references or labels: 2 lines"]);
     map_id(&site, BY_REFERENCE);
     expect_success(&import(&site, "04/03/2026,1-2-10,,Seat,5", &[]), &[]);
-    import(&site, "04/03/2026,1.2.10,,Seat,5", &[]).expect_complaint(&["--equal-rows new"]);
+    import(&site, "04/03/2026,1.2.10,,Seat,5", &[]).expect_complaint(&["--leading-zeros new"]);
+}
+
+#[test]
+fn an_equal_gift_with_a_reference_of_its_own_is_stored_unasked() {
+    let site = site("id BIGINT PRIMARY KEY");
+    map_id(&site, BY_REFERENCE);
+    expect_success(&import(&site, "03/03/2026,005,,Ana,5\n04/03/2026,006,,Gift,25", &[]), &[]);
+    let evening = import(&site, "04/03/2026,007,,Gift,25", &[]);
+    expect_success(&evening, &["1 row imported", "other references or labels: 1 line"]);
+    // The answer about zeros covers no other reference.
+    let saved = "04/03/2026,7,,Gift,25\n04/03/2026,8,,Gift,25";
+    import(&site, saved, &[]).expect_complaint(&["line 2", "--leading-zeros same"]);
+    expect_success(&import(&site, saved, &["--leading-zeros", "same"]), &["1 row imported"]);
+    // A whole day under another label is asked about, also if the file has no other.
+    let day = "05/03/2026,A,,Ana,5\n05/03/2026,B,,Bo,6\n05/03/2026,C,,Cy,7";
+    expect_success(&import(&site, day, &[]), &["3 rows imported"]);
+    map_id(&site, &BY_REFERENCE.replace("card", "cards"));
+    import(&site, day, &[]).expect_complaint(&["--equal-rows same"]);
+    assert_eq!(count(&site), 7);
 }
 
 #[test]
@@ -84,14 +102,18 @@ fn a_line_whose_row_or_amount_was_corrected_is_not_stored_again_in_any_spelling(
     for rule in [BY_VALUES, BY_REFERENCE, BY_TEXT] {
         let site = site("id TEXT PRIMARY KEY");
         map_id(&site, rule);
-        expect_success(&import(&site, "04/03/2026,A  1,,\"Gift  \",25\n05/03/2026,B  7,,Fee,-1", &[]), &[]);
+        expect_success(
+            &import(&site, "04/03/2026,A  1,,\"Gift  \",25\n05/03/2026,007,,Fee,-1\n06/03/2026,B  7,,Fee,-3", &[]),
+            &[],
+        );
         site.sql("UPDATE entries SET memo = 'Legacy', day = '2026-04-01' WHERE amount = 25").expect("committed");
-        let again = import(&site, "04/03/2026,A 1,,Gift,25\n05/03/2026,B 7,,Fee,-1", &[]);
+        let again = import(&site, "04/03/2026,A 1,,Gift,25\n05/03/2026,007,,Fee,-1\n06/03/2026,B 7,,Fee,-3", &[]);
         if rule == BY_VALUES {
-            expect_success(&again, &["Kept 2"]);
+            expect_success(&again, &["Kept 3"]);
         } else {
             assert_eq!(bad_lines(&again), [2], "{rule}");
-            assert_eq!(bad_lines(&import(&site, "05/03/2026,B 7,,Fee,-2", &[])), [2], "{rule}");
+            assert_eq!(bad_lines(&import(&site, "05/03/2026,7,,Fee,-2", &["--leading-zeros", "same"])), [2], "{rule}");
+            assert_eq!(bad_lines(&import(&site, "06/03/2026,B 7,,Fee,-2", &[])), [2], "{rule}");
         }
         site.sql("DELETE FROM entries").expect("committed");
         expect_success(&import(&site, "04/03/2026,A 1,,Gift,25\n05/03/2026,7,,Fee,-1", &[]), &["2 rows imported"]);
@@ -169,11 +191,7 @@ fn an_import_that_goes_on_finds_the_lines_with_empty_keys_that_another_has_store
 
 #[test]
 fn an_import_that_goes_on_finds_the_references_that_another_has_stored_meanwhile() {
-    expect_overtaken_lines_to_be_stored_once(
-        "n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE",
-        BY_REFERENCE,
-        &["--equal-rows", "new"],
-    );
+    expect_overtaken_lines_to_be_stored_once("n BIGSERIAL PRIMARY KEY, id TEXT UNIQUE", BY_REFERENCE, &[]);
 }
 
 #[test]

@@ -121,7 +121,7 @@ fn site(key_type: &str, id_rule: &str) -> Site {
 fn command<'a>(Export { file, sheet, .. }: &'a Export, mapping: &'a str, rng: &mut Rng) -> Vec<&'a str> {
     let key = ["staff.key", "net/keys/charity-1.key"].choose(rng).unwrap();
     let sheet = sheet.iter().flat_map(|sheet| ["--sheet", sheet]);
-    signed_by(key, file).into_iter().chain(["--mapping", mapping, "--equal-rows", "same"]).chain(sheet).collect()
+    signed_by(key, file).into_iter().chain(["--mapping", mapping, "--leading-zeros", "same"]).chain(sheet).collect()
 }
 
 /// Kills the import once it has signed transactions, none of which reaches the server.
