@@ -178,8 +178,16 @@ pub async fn replace(
     changes.extend(
         missing.iter().map(|it| (source.day_of(table, &it.version.row), it.version.row.clone(), Some(it.latest()))),
     );
-    changes.sort_by_key(|(day, ..)| *day);
-    let (mut changes, mut done) = (changes.into_iter().peekable(), [0; 2]);
+    // A day that is too large for one transaction is mixed evenly, since a closed period's lines need a reversal beside them.
+    let counts = changes.iter().counts_by(|(day, _, present)| (*day, present.is_some()));
+    let mut seen = HashMap::<_, usize>::new();
+    let changes = changes.into_iter().map(|change| {
+        let kind = (change.0, change.2.is_some());
+        let rank = *seen.entry(kind).and_modify(|count| *count += 1).or_insert(1);
+        ((change.0, (rank << 20) / counts[&kind]), change)
+    });
+    let changes = changes.sorted_by_key(|(order, _)| *order).map(|(_, change)| change);
+    let (mut changes, mut done) = (changes.peekable(), [0; 2]);
     while let Some(first) = changes.next() {
         let (mut size, mut chunk) = (Size::of(&first.1), vec![first]);
         while let Some(next) = changes.next_if(|(day, row, _)| {

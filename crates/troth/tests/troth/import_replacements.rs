@@ -131,7 +131,8 @@ fn the_corrections_of_a_closed_month_are_found_again() {
         ("2020-03-02T10:15:00Z,Bo,8\n".into(), 22),
         ("2020-03-02T23:59:59Z,Bo,6\n".into(), 20),
         (equal("Gift", 40), 54),
-        (equal("Card", 30), 44),
+        (equal("Cash", 500), 514),
+        (equal("Card", 450), 464),
         (equal("Card", 2), 16),
         (String::new(), 14),
     ] {
