@@ -14,13 +14,16 @@ use super::{
     source::{Line, Source},
     withdrawal::Reversals,
 };
-use crate::reader;
+use crate::reader::{self, meaning};
 use anyhow::{Context, Result, bail};
 use itertools::Itertools;
+use std::collections::HashMap;
 use troth_model::{Condition, Height, Value};
 
 /// An account that has no row in a statement's days is sought so many days before them, in turn.
 const DAYS_BACK: [i64; 2] = [35, 400];
+/// A bank may move a line by so many days, as over a long weekend.
+const MOVED_DAYS_MAX: i64 = 4;
 
 /// A comparison that the user need not be asked about, or has been.
 pub struct Compared<'a> {
@@ -95,7 +98,12 @@ impl Import<'_> {
             let is_known = closings.as_ref().is_none_or(|closings| !closings.by_day.is_empty());
             self.check_account(snapshot, &period, &findings, terms.baseline, is_known).await?;
         }
+        let moved = match opening {
+            Opening::Unknown if source.is_statement() => self.find_moved(snapshot, &period, &lines, &findings).await?,
+            _ => None,
+        };
         let case = Case {
+            moved,
             period: &period,
             lines: &lines,
             findings: &findings,
@@ -142,6 +150,33 @@ impl Import<'_> {
         };
         let rows = self.rows_of(snapshot, &earlier, earlier.among(earlier.whole())).await?;
         Ok(if rows.items().process_results(|mut rows| rows.any(outdates))? { Opening::Unknown } else { opening })
+    }
+
+    /// A line that is new on the last stored day, with a row from just before the statement that differs only in its time.
+    /// Without an opening balance, nothing else would show that the bank has moved it.
+    async fn find_moved(
+        &self,
+        snapshot: Snapshot<'_>,
+        period: &Period<'_>,
+        lines: &Run<Line>,
+        findings: &Findings,
+    ) -> Result<Option<(u64, Stored)>> {
+        let Period { table, source, .. } = *period;
+        let last = findings.days.iter().rfind(|(_, day)| day.has_rows).filter(|(_, day)| day.first_added.is_some());
+        let (Some((&Some(day), _)), Some(days), Some(formula)) = (last, &period.days, source.by_values()) else {
+            return Ok(None);
+        };
+        let earlier = Period { days: Some(day - MOVED_DAYS_MAX..=days.start() - 1), ..period.clone() };
+        let rows = self.rows_of(snapshot, &earlier, earlier.among(earlier.whole())).await?;
+        let places = Vec::from_iter(source.compared_places.iter().copied().filter(|&n| Some(n) != source.time_place));
+        let is_own = |it: &Stored| it.state != State::Gone && !formula.own_ids(&[&it.version.row], 0).is_empty();
+        let by_values = |stored: Stored| (meaning::of_row(table, &places, &stored.version.row), stored);
+        let mut rows: HashMap<_, _> = rows.items().filter_ok(is_own).map_ok(by_values).try_collect()?;
+        let moved = |line: Line| {
+            let row = line.row.ok().filter(|row| source.day_of(table, row) == Some(day))?;
+            Some((line.number, rows.remove(&meaning::of_row(table, &places, &row))?))
+        };
+        Ok(lines.items().filter_map_ok(moved).next().transpose()?)
     }
 
     /// Fails if rows that are not the account's by their ids may be so all the same, under an earlier label or mapping.

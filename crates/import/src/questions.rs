@@ -76,6 +76,8 @@ pub struct Case<'a> {
     pub lines: &'a Run<Line>,
     pub findings: &'a Findings,
     pub opening: Opening,
+    /// A new line, and the row before the statement's first day that it may be.
+    pub moved: Option<(u64, Stored)>,
     pub height: Height,
     /// The height of this import's first plan, if it has sent anything.
     pub began: Option<Height>,
@@ -195,6 +197,12 @@ impl Case<'_> {
                 balances::shown(opening),
                 Datum::Date(day * DAY),
                 balances::shown(closing)
+            ));
+        }
+        if let Some((line, stored)) = &self.moved {
+            let row = describe(self.period, stored.latest());
+            doubts.push(format!(
+                "line {line} is new on the last stored day, and may be the row ({row}) with another date"
             ));
         }
         // Among lines with keys, those with none are held to the table only where the file overlaps it.

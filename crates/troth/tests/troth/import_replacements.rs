@@ -96,6 +96,13 @@ fn a_late_gift_as_large_as_the_first_day_is_not_taken_for_a_split_day() {
 }
 
 #[test]
+fn a_line_that_may_have_moved_into_a_short_overlap_is_asked_about() {
+    let site = site("", "1,Ana,5\n2,Bo,7\n3,Cy,9\n4,Di,1");
+    import(&site, "3,Cy,9\n4,Di,1\n4,Bo,7", &["--total", "17"]).expect_complaint(&["line 4", "with another date"]);
+    expect_success(&import(&site, "3,Cy,9\n4,Di,1\n4,Ed,7\n5,Bo,7", &["--total", "24"]), &["2 rows imported"]);
+}
+
+#[test]
 fn a_balance_is_forgotten_once_another_home_has_corrected_an_earlier_day() {
     for rules in ["", "REVOKE UPDATE, DELETE ON entries FROM PUBLIC;"] {
         let site = site(rules, "");
