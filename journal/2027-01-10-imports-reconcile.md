@@ -59,3 +59,29 @@ The reader's checks for totals, cut values and half-converted columns, about 670
 
 A file with references now asks whenever a new line equals a row under another reference. That replaces most guessing of spellings, and costs a question where two sources have equal gifts on one day.
 The first check of balances in any order ignored days and took an amount of 0 for fitting anywhere, so it passed an uncomputed formula on the last line. Its own test found that.
+
+## An independent review
+
+It read the code, and ran random accounts through six exports each: open and closed books, newest first, two columns of amounts, workbooks, times of day, two homes, kills, and first rows from Troth 0.2.1. What it found replaces what is said above where the two differ.
+
+| Found | Now |
+|---|---|
+| A closed month's correction was sought only under the file's first 257 times and 16 occurrences. If it had a time of day or many equals, a later withdrawal left it standing, with exit code 0. | It keeps its time of day, and is found by the version of the reversal that was written with it. |
+| A late gift as large as the first day's sum made the opening balance look like a split day, and that day was stored again. | Only the last known day can be split. |
+| An import that had dropped its guard could double another home's rows, with exit code 0. | A statement then compares again at its end, and offers `--replace`. |
+| A file with references was asked about every equal gift. `--leading-zeros same` had become an answer to that too, so a script that always gave it lost real gifts. A corrected amount under `7` was stored beside `007`. | The spellings of references are back, since a hash that matches is proof and no likeness. Other equal lines are stored with a note, unless three different ones make up whole days. |
+| After another home's correction, a remembered balance was stale, and `--replace` was refused. | Each balance has the height at which it was seen. |
+| A correction that a killed run or another home had just made got the next one rejected. | The guard also covers the id of a reversal. |
+| A closed day of over 400 changes could not be replaced. | Its lines and reversals are mixed evenly. |
+
+Each has a test. All but the last were seen to fail on the earlier code, and that one failed by hand. Of 18 tests of replacements and of two homes, 17 fail on Troth 0.2.1. The other shows that a busy fund cannot keep its statement out.
+
+**The pairs.** Seeds 77000 to 77439 left 4 wrong unasked, which is one too many. All had a corrected date and no balances.
+So a line that is new on the last stored day is now asked about if a row of the four days before the line, and before the statement, differs from it only in its date. That only asks, and never pairs them.
+Those seeds then left 2 wrong, and the new seeds 91000 to 91439 left 1. None had balances, none was wrong after an answer, and no unchanged or reordered pair with balances was asked about. Some seeds will still leave more than 3.
+
+**One transaction at a time.** 20,000 lines with references or text keys took 15 transactions in 2 blocks on Troth 0.2.1, and take 14 or 15 in as many blocks now, on one server. This stays, since 0.2.1 doubles the lines that two homes spell differently and send at once.
+Guarding only the first transaction would let a second home in between two rounds, and guards on separate days would conflict wherever two batches share a day.
+
+**The size.** Counted as all source files but those of tests, the importer had 10,647 lines, then 10,327, and has 10,740 now. So it is no shorter.
+The checks for totals, cuts, joined exports, compact times and half-converted columns all still protect files that need no control total. A statement needs the first of them too, since a balance brought forward on its first line fits the running balance.
