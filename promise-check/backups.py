@@ -146,8 +146,8 @@ def start_again(run: "Run", folder: Path, height: int) -> None:
     while min(status.get("height") or 0 for status in run.statuses(SERVERS).values()) <= witness.seen and now() < end:
         run.wait(1)
     reply = witness.ask("SELECT count(*) FROM funds")[0]
-    has_stopped = reply["status"] != "verified" and any(witness.home.rglob("*.fork"))
-    run.record.probe(40, "a client that saw blocks after the backup stops at the fork", has_stopped, reply)
+    has_stopped = reply["status"] != "verified" and f"has restarted from height {height}," in reply.get("reason", "")
+    run.record.probe(40, "a client that saw blocks after the backup stops, and reports the restart", has_stopped, reply)
 
 
 def backups(run: "Run") -> None:

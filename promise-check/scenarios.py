@@ -497,8 +497,8 @@ def two_histories(run):
         run.wait(0.3)
     for name, client in clients.items():
         seen, reply = client.seen, client.ask("UPDATE funds SET budget = budget + 1 WHERE id = 0" if "writes" in name else question)[0]
-        has_stopped = reply["status"] not in ("verified", "committed") and any(client.home.rglob("*.fork"))
-        run.record.probe(40, f"a client that {name} stops at the second history, and keeps evidence", has_stopped, [f"its own write was confirmed below height {seen}", reply])
+        has_stopped = reply["status"] not in ("verified", "committed") and "has restarted from height" in reply.get("reason", "")
+        run.record.probe(40, f"a client that {name} stops at the second history, and reports the restart", has_stopped, [f"its own write was confirmed below height {seen}", reply])
         client.stop()
 
 

@@ -21,3 +21,5 @@ Liars are too few to stop it by replays. This also covers an absent validator th
 
 **Review.** The first fix compared only the saved state, and only looked for a lower header with a later date. An independent review still halted the chain (DG1), since a second history can pass a copy's height long before its view.
 `a_server_whose_log_the_second_history_has_passed_starts_no_engine` tests both.
+
+**[Named histories](../2027-01-10-a-name-for-each-history.md).** Under rules 4 no vote or certificate of the old history verifies once the naming block is final. Before that, a Byzantine validator can still hold the restart up.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # FB6: a cursor of another history hid changes
@@ -19,3 +19,5 @@ state: partly fixed
 **What is left.** `--after` and the SDKs' `after` are bare heights, which say nothing of their history. `a_bare_height_of_another_history_is_refused` is expected to fail.
 
 The test's own script waits for the watcher to start, so it now ends at the refusal without a verdict.
+
+**[Named histories](../2027-01-10-a-name-for-each-history.md).** Under rules 4 a cursor names its history, and a bare height counts as one of the first. The test is `histories::a_subscriber_resumes_only_after_a_height_of_the_present_history`. The expected failure used a height of another network that had never restarted. A bare number cannot show that, so its successor gives the history too.

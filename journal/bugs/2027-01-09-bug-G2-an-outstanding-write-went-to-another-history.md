@@ -19,3 +19,5 @@ state: partly fixed
 **Review.** An independent review found that the first fix left out the native `submit`, which resumed imports and the bindings use. That fix also gave every first write of `troth sql` the extra round trip, since the command sent through `settle`. Both are mended.
 
 **Wrong guesses.** The test at first passed without the fix, since its write expired with its timeout of 3 s. It now has a life of ten minutes, and fails on 0bbf725c.
+
+**[Named histories](../2027-01-10-a-name-for-each-history.md).** Under rules 4 a transaction is signed for one history, so none passes a declared restart. The test is `histories::a_second_restart_from_one_backup_begins_a_third_history_and_no_transaction_passes_between_them`. A copy that runs on a plain vouching keeps the name.

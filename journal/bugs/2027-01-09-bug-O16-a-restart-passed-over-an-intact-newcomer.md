@@ -42,3 +42,5 @@ In all 23 runs that resumed, the network had exactly the rows that `disk read` h
 In the eight paused runs that resumed, every file of that disk was also searched for the missing rows' text. It was in none, but for one row in a proposal that the newcomer never saw become final.
 So that disk never had the rows, and the recipe lost what it says. One other run stopped at a gap in the newcomer's log, for which the guide prescribes a rebuild.
 Three of the paused runs did not resume in 170 s. The script could pause the restarted newcomer by mistake, which is the likely cause, but their folders were not kept.
+
+**[Named histories](../2027-01-10-a-name-for-each-history.md).** `disk vouch --despite-lost-votes` now always waits for every validator that `--without` does not name, also if the folder is no copy. The newcomer that no folder knows of remains.

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # O9: one validator that joined a restored network late halted all of it
@@ -29,3 +29,5 @@ The tests are `late_servers_whose_files_prove_epochs_of_the_first_history_join_t
 `a_mirror_whose_files_prove_a_much_changed_committee_joins_the_second_history` is expected to fail. They must also be prepared if the first history's dates ran ahead, since its proofs then seem the later ones.
 
 **Review.** An independent review approved the fix.
+
+**[Named histories](../2027-01-10-a-name-for-each-history.md).** Under rules 4 the new history is in a later epoch before its first write, and no proof of the old one verifies there. A late server is given the new `network.json`, which overrules its `servers.json`. The test is `histories::a_mirror_whose_files_prove_a_much_changed_committee_joins_once_it_is_told_to`.

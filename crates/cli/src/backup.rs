@@ -102,8 +102,8 @@ fn restore(backup: &Path, dirs: &[PathBuf], loses_later_writes: bool) -> Result<
         print(dir, &contents, "It starts the network again from there.")?;
         let Contents { header, .. } = contents;
         let loss = format!(
-            "every write after block {} is lost, even if it was confirmed. A client or a mirror that has seen a later block \
-             stops at the fork, and needs a new home or folder. No validator may start with later data; see docs/backups.md",
+            "every write after block {} is lost, even if it was confirmed. Clients and mirrors stop until they are \
+             told to follow. No validator may start with later data; see docs/backups.md",
             header.height
         );
         if Some(dir) == dirs.first() {

@@ -9,7 +9,7 @@ use std::{
     process::ExitCode,
 };
 use troth_model::PublicKey;
-use troth_server::{Error, Rebuilt, Restart};
+use troth_server::{Error, KnownValidators, Rebuilt};
 
 use crate::{cluster::public_key, show};
 
@@ -85,14 +85,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn allow_second_history(dir: &Path, without: &[PublicKey]) -> Result<()> {
-    let Restart { epoch, validators, passes_over_any } = troth_server::allow_second_history(dir, without)?;
-    let wait = match without {
-        [] if passes_over_any => "After 30 s it goes on without any of those that do not answer",
-        [] => "It waits for all of those",
-        _ => "It waits for all of those that --without does not name",
+    let KnownValidators { epoch, count } = troth_server::allow_second_history(dir, without)?;
+    let wait = if without.is_empty() {
+        "It waits for all of those"
+    } else {
+        "It waits for all of those that --without does not name"
     };
     let warning = format!(
-        "{} knows of the {validators} validators of epoch {epoch}. {wait}. It cannot wait for one that has joined since. \
+        "{} knows of the {count} validators of epoch {epoch}. {wait}. It cannot wait for one that has joined since. \
          Confirmed writes that only an absent validator holds are lost, so start each that has an intact disk first",
         dir.display()
     );

@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_client::{Change, Error, LightClient, Limits, Subscription, Unsent};
-use troth_model::{Datum, Height};
+use troth_model::{Datum, Hash, Height};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The cursor moves on this often without a change too, so that a restart need not read all the rows of a quiet spell.
@@ -32,6 +32,9 @@ pub struct Args {
     /// Begin with the changes above this height, and not with those from now on
     #[arg(long, value_name = "HEIGHT")]
     after: Option<u64>,
+    /// The history that this height is of, as `troth status` names it. It is needed once the network has restarted
+    #[arg(long, value_name = "NAME", requires = "after")]
+    history: Option<Hash>,
     /// Keep the last height that was printed in this file. If the file exists, resume after its height. FILE.header records whose height it is
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
@@ -58,11 +61,12 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
     let cursor = cursor.as_ref();
     let known = cursor.map(Cursor::header).transpose()?.flatten();
     let after = cursor.map(Cursor::height).transpose()?.flatten().or(args.after).map(Height);
+    let history = known.as_ref().map_or(args.history, |(_, _, history)| *history);
     let mut has_waited = false;
     let mut subscription = loop {
         let resumed = async {
-            let subscription = light_client.watch(&args.sql, &[], after).await?;
-            let Some((height, hash)) = known.clone() else { return Ok((subscription, true)) };
+            let subscription = light_client.watch_in(history, &args.sql, &[], after).await?;
+            let Some((height, hash, _)) = known.clone() else { return Ok((subscription, true)) };
             let found = light_client.reached_header(height).await?;
             Ok((subscription, found.value.as_ref().is_some_and(|header| header.hash().to_string() == hash)))
         };
@@ -90,9 +94,11 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
             Err(invalid) => return Ok(Report::invalid(invalid.to_string())),
         }
     };
-    let keep = |height| cursor.map_or(Ok(()), |cursor| cursor.store(height, light_client.newest_header()));
+    let history = light_client.history();
+    let keep = |height| cursor.map_or(Ok(()), |cursor| cursor.store(height, light_client.newest_header(), history));
     keep(subscription.height())?;
-    show::note(&format!("Watching for changes after height {}.", subscription.height()));
+    let of_history = history.later_name().map_or_else(String::new, |name| format!(" of history {name}"));
+    show::note(&format!("Watching for changes after height {}{of_history}.", subscription.height()));
     let (mut is_cut_off, mut kept_at) = (false, Instant::now());
     loop {
         match light_client.poll(&mut subscription).await {

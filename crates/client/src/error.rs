@@ -1,7 +1,7 @@
 //! What went wrong, and whose fault it is. A server that lags is not a liar.
 
 use std::{fmt, sync::Arc, time::Duration};
-use troth_model::{Catalogue, Datum, Height, OtherVersion, PublicKey, Reason, Reply};
+use troth_model::{Catalogue, Datum, Height, OtherVersion, PublicKey, Reason, Reply, Restart};
 use troth_sql::{Heading, SqlError};
 use troth_verify::{AnswerError, Fork, Rejection, ScanResults, Verified};
 
@@ -35,6 +35,12 @@ pub enum Error {
         id = .0.earlier().header().network
     )]
     Fork(Fork),
+    /// The validators have given up the history that this client knows. Nobody has lied.
+    #[error(
+        "{0}, and later writes were given up. This client follows only when it is told to. If the network's operators \
+         confirm that name, use their new network.json, or write one with `troth cluster export --accept-restart NAME`"
+    )]
+    Restarted(Restart),
     /// The replies were true, and the fault lies in the query.
     #[error(transparent)]
     Answer(#[from] AnswerError),
@@ -103,6 +109,13 @@ pub enum Invalid {
     Sql(#[from] SqlError),
     #[error(transparent)]
     Answer(#[from] AnswerError),
+    #[error(
+        "{0}, so the height {1} may be of blocks that were given up. If it is of that history, name the history too. \
+         Otherwise read the rows anew, and watch after the height of that answer"
+    )]
+    CursorOfOtherHistory(Restart, Height),
+    #[error("the height is of a history that this network has not begun")]
+    UnknownHistory,
     #[error(transparent)]
     Unwatchable(#[from] troth_sql::Unwatchable),
     #[error("a transaction is already open; ROLLBACK and begin again")]
@@ -216,6 +229,19 @@ impl Error {
         if let Self::Answer(AnswerError::Violation(reason)) = self { Some(reason) } else { None }
     }
 
+    /// Turns a failure into [`Self::Restarted`] if most servers that were asked have proven one restart. Keys that the client
+    /// knows to be retired may have signed that, so it decides only the words of an error that the request would end with anyway.
+    pub(crate) fn or_restarted(self) -> Self {
+        let restart = |failure: &Failure| match failure.fault {
+            Fault::Rejected(Rejection::Restarted(restart)) => Some(restart),
+            _ => None,
+        };
+        let restarts = || self.failures().iter().filter_map(restart);
+        let is_common = |one: &Restart| 2 * restarts().filter(|other| other == one).count() > self.failures().len();
+        let common = restarts().find(is_common);
+        common.map_or(self, Self::Restarted)
+    }
+
     pub(crate) const HOME_LOCKED: &str =
         "cannot keep what this client has seen: another process or tab keeps its home locked, or it is too slow";
 
@@ -230,6 +256,7 @@ impl Error {
             Self::Late(_)
             | Self::Stalled(_)
             | Self::Fork(_)
+            | Self::Restarted(_)
             | Self::Answer(_)
             | Self::UnknownKey { .. }
             | Self::OverQuota { .. }
@@ -263,7 +290,11 @@ impl Fault {
     pub fn is_lie(&self) -> bool {
         match self {
             Self::Rejected(
-                Rejection::NotYet(_) | Rejection::BeforeFounding | Rejection::ReadingOfOtherEpoch { .. },
+                Rejection::NotYet(_)
+                | Rejection::BeforeFounding
+                | Rejection::ReadingOfOtherEpoch { .. }
+                | Rejection::Restarted(_)
+                | Rejection::Abandoned(_),
             ) => false,
             Self::Rejected(_) | Self::Endless => !self.is_other_version(),
             _ => false,

@@ -371,10 +371,12 @@ impl<Q: Question> RequestTask<Q> {
         let given_up = self.attempts.iter().filter(|attempt| matches!(attempt.state, State::GivenUp)).count();
         if let Some(fork) = &client.memory().fork {
             Step::Done(Err(Error::Fork(fork.clone())))
+        } else if let Some(restart) = client.restart() {
+            Step::Done(Err(Error::Restarted(restart)))
         } else if given_up >= self.refusals_max {
-            Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
+            Step::Done(Err(Error::Refused(Failures(self.failures(client, now))).or_restarted()))
         } else if now.steady >= self.schedule.deadline {
-            Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
+            Step::Done(Err(Error::Timeout(Failures(self.failures(client, now))).or_restarted()))
         } else if self.is_backlogged && !self.is_waiting() {
             Step::Done(Err(Error::Busy(Failures(self.failures(client, now)))))
         } else if client.memory.turns.holds_back(self.began_at, now) && self.may_wait(now) {

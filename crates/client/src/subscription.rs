@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use troth_model::{Catalogue, Datum, Height, Moment, Version};
+use troth_model::{Catalogue, Datum, Hash, Height, Moment, Version};
 use troth_sql::{ChangePlan, Command, Heading, Sql, Unwatchable};
 use troth_verify::AnswerError;
 
@@ -39,6 +39,7 @@ pub struct Subscription {
     /// The one that it began under, which fixes its columns.
     catalogue: Arc<Catalogue>,
     plan: ChangePlan,
+    history: Hash,
     /// Every change up to this height has been taken, or is in `ready`.
     proven: Height,
     ready: VecDeque<Change>,
@@ -60,8 +61,33 @@ struct Backlog {
 impl<D: Platform> LightClientOn<D> {
     /// Subscribes to the changes above the height `after`, or else to those from now on.
     pub async fn watch(&self, sql: &str, parameters: &[Datum], after: Option<Height>) -> Result<Subscription, Unsent> {
+        self.watch_in(None, sql, parameters, after).await
+    }
+
+    /// The same, for a height of the `history` with this name. A height without one is taken to be of the network's first history,
+    /// unless this client has passed it since it was made.
+    pub async fn watch_in(
+        &self,
+        history: Option<Hash>,
+        sql: &str,
+        parameters: &[Datum],
+        after: Option<Height>,
+    ) -> Result<Subscription, Unsent> {
+        let history = history.or_else(|| {
+            let client = self.client();
+            let (history, first) = client.first_seen?;
+            (first..=client.memory().floor()).contains(&after?).then_some(history.name)
+        });
         change_plan(self.parse(sql, parameters).await?, &self.catalogue())?;
-        let proven = match (self.refresh_catalogue().await, after) {
+        let present = self.refresh_catalogue().await;
+        let own = self.history();
+        if let (Ok(_) | Err(Error::Stalled(_)), Some(after @ Height(1..))) = (&present, after)
+            && let Some(other) = Some(history.unwrap_or(own.network)).filter(|&name| name != own.name)
+        {
+            let restart = self.client().signature_cache.trust().restart_after(other);
+            return Err(restart.map_or(Invalid::UnknownHistory, |it| Invalid::CursorOfOtherHistory(it, after)).into());
+        }
+        let proven = match (present, after) {
             (Ok(present), None) => present,
             (Ok(present), Some(after)) if after <= present => after,
             // A height that the chain has not reached, such as another network's, would hide all changes up to it.
@@ -76,6 +102,7 @@ impl<D: Platform> LightClientOn<D> {
             sql,
             catalogue,
             plan,
+            history: own.name,
             proven,
             ready,
             backlog: None,
@@ -122,6 +149,10 @@ impl<D: Platform> LightClientOn<D> {
                 continue;
             }
             let warrant = reading.finish();
+            // Another client with the same home may have been told to follow a restart.
+            if let Some(restart) = self.client().signature_cache.trust().restart_after(subscription.history) {
+                return Err(Error::Restarted(restart));
+            }
             let has_room = found.bytes < BACKLOG_BYTES_MAX / 4 && warrant.wire_bytes < self.max_proof_bytes() / 4;
             subscription.accept(found, warrant.as_of, has_room);
             if until != Moment::Now || self.move_on_if_old(subscription, &warrant) {
@@ -169,6 +200,11 @@ impl Subscription {
     /// Every change up to this height has been taken, and none above it. Watch after it to resume.
     pub fn height(&self) -> Height {
         self.ready.front().map_or(self.proven, |next| Height(next.height.0 - 1))
+    }
+
+    /// The name of the history that its heights are of. Keep it with [`Self::height`], and give both to resume.
+    pub fn history(&self) -> Hash {
+        self.history
     }
 
     /// Takes on the labels of the `newest` catalogue, but none of the columns that it has gained.

@@ -12,6 +12,7 @@ mod late_writes;
 mod native;
 mod overlapping;
 mod platform;
+mod restarts;
 mod slotted_retries;
 pub(crate) mod stage;
 mod stalls;

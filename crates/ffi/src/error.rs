@@ -35,6 +35,10 @@ pub enum TrothError {
     /// The servers signed two histories. The evidence is in the home, and the phone accepts nothing more.
     #[error("{reason}")]
     Fork { reason: String },
+    /// The network has restarted from `height`, as the history with this name. The phone follows once it is given a
+    /// `network.json` that proves the restart.
+    #[error("{reason}")]
+    Restarted { reason: String, height: u64, history: String },
     /// It is proven that no member has the key: it was revoked, or never granted.
     #[error("{reason}")]
     UnknownKey { reason: String },
@@ -93,6 +97,9 @@ impl From<Error> for TrothError {
             Error::Busy(_) => Self::Busy { reason, failures },
             Error::Refused(_) => Self::Refused { reason, failures },
             Error::Fork(_) => Self::Fork { reason },
+            Error::Restarted(restart) => {
+                Self::Restarted { reason, height: restart.from.0, history: restart.history.to_string() }
+            }
             Error::UnknownKey { .. } => Self::UnknownKey { reason },
             Error::OverQuota { .. } => Self::OverQuota { reason },
             Error::Home(_) => Self::Storage { reason },

@@ -2,7 +2,7 @@
 
 use crate::{
     background,
-    error::Result,
+    error::{Result, invalid},
     phone::Phone,
     value::{self, Cell, Column},
 };
@@ -28,16 +28,20 @@ pub struct Subscription {
 
 #[uniffi::export]
 impl Phone {
-    /// Subscribes to the changes above the height `after`, or else to those from now on.
-    #[uniffi::method(default(parameters = [], after = None))]
+    /// Subscribes to the changes above the height `after`, or else to those from now on. Once the network has restarted, a stored
+    /// height needs the name of its `history`.
+    #[uniffi::method(default(parameters = [], after = None, history = None))]
     pub async fn watch(
         self: Arc<Self>,
         sql: String,
         parameters: Vec<Cell>,
         after: Option<u64>,
+        history: Option<String>,
     ) -> Result<Subscription> {
         background::run(async move {
-            let state = self.core.watch(&sql, &value::parameters(&sql, parameters)?, after.map(Height)).await?;
+            let history = history.map(|name| name.parse()).transpose().map_err(invalid)?;
+            let state =
+                self.core.watch_in(history, &sql, &value::parameters(&sql, parameters)?, after.map(Height)).await?;
             Ok(Subscription { phone: self, state: state.into(), polling: ().into() })
         })
         .await
@@ -53,6 +57,11 @@ impl Subscription {
     /// Every change up to this height has been taken, and none above it. Watch after it to resume.
     pub fn height(&self) -> u64 {
         self.state().height().0
+    }
+
+    /// The name of the history that its heights are of. Keep it with `height`, and give both to resume.
+    pub fn history(&self) -> String {
+        self.state().history().to_string()
     }
 
     /// The next change that `poll` has fetched.

@@ -62,10 +62,10 @@ impl Phone {
         let phone = self.clone();
         // Once a cancellation has returned, the transaction is either outstanding or will never be sent.
         let (id, outcome) = background::run_prepared(move || {
-            let transaction = SignedTransaction::decode(phone.core.network(), &signed.bytes).ok();
+            let transaction = SignedTransaction::decode(phone.core.history(), &signed.bytes).ok();
             let transaction = transaction
                 .filter(|transaction| transaction.id().to_string() == signed.id && transaction.is_signed())
-                .ok_or_else(|| invalid("this signed transaction is damaged, or is another network's"));
+                .ok_or_else(|| invalid("this signed transaction is damaged, or is of another network or history"));
             let sending = transaction.map(|transaction| (transaction.id(), phone.core.keep_and_send(transaction)));
             async move {
                 let (id, outcome) = sending?;

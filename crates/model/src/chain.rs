@@ -5,5 +5,6 @@ pub mod certificate;
 pub mod epoch;
 pub mod freshness;
 pub mod header;
+pub mod history;
 pub mod network;
 pub mod version;

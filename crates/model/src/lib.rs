@@ -29,6 +29,7 @@ pub use chain::{
     epoch::{EpochConfig, EpochProof},
     freshness::{CLOCK_SKEW_MAX, Coverage, Freshness, Nonce, Stamp, StampDomain, TimeReading},
     header::Header,
+    history::{History, Restart},
     network::{Committee, Genesis, Network, ServerAddress},
     version::{Height, Version},
 };

@@ -33,6 +33,9 @@ pub struct Request {
     /// The catalogue that the client holds. If the server's differs, the reply carries it.
     pub catalogue: Hash,
     pub query: Query,
+    /// The name of the client's history, unless that is the network's first. If present, it follows the query.
+    #[borsh(skip)]
+    pub history: Option<Hash>,
     /// How many times the server should halve its budget for a page. Unless it is 0, it is a last byte of the message.
     #[borsh(skip)]
     pub page_halvings: u8,
@@ -70,23 +73,34 @@ impl Request {
 
     /// From a client in the first epoch, with no nonce, and asking for no lineage.
     pub fn new(floor: Height, catalogue: Hash, query: Query) -> Self {
-        Self { epoch: 0, floor, catching_up: false, freshness: Freshness::Known, catalogue, query, page_halvings: 0 }
+        Self {
+            epoch: 0,
+            floor,
+            catching_up: false,
+            freshness: Freshness::Known,
+            catalogue,
+            query,
+            history: None,
+            page_halvings: 0,
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = wire::encode(&(WIRE_VERSION, self));
+        bytes.extend(self.history.iter().flat_map(|name| name.0));
         bytes.extend(Some(self.page_halvings).filter(|&halvings| halvings > 0));
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
-        let decode = |bytes| wire::decode::<Self>(bytes, Self::BYTES_MAX, "request");
-        let bytes = after_version(bytes)?;
-        // No request is the start of another, so at most one of the two readings succeeds.
-        decode(bytes).or_else(|error| match bytes.split_last() {
-            Some((&page_halvings @ 1..=Self::PAGE_HALVINGS_MAX, rest)) => Ok(Self { page_halvings, ..decode(rest)? }),
-            _ => Err(error.into()),
-        })
+        let (request, rest) = decode_start::<Self>(after_version(bytes)?, Self::BYTES_MAX, "request")?;
+        let (history, rest) = split_history(rest);
+        let page_halvings = match *rest {
+            [] => 0,
+            [halvings @ 1..=Self::PAGE_HALVINGS_MAX] => halvings,
+            _ => return Err(Malformed("request").into()),
+        };
+        Ok(Self { history, page_halvings, ..request })
     }
 }
 
@@ -94,11 +108,16 @@ impl Submission {
     pub const BYTES_MAX: usize = SignedTransaction::BYTES_MAX + 1024;
 
     pub fn encode(&self) -> Vec<u8> {
-        wire::encode(&(WIRE_VERSION, self))
+        let mut bytes = wire::encode(&(WIRE_VERSION, self));
+        bytes.extend(self.request.history.iter().flat_map(|name| name.0));
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
-        Ok(wire::decode(after_version(bytes)?, Self::BYTES_MAX, "submission")?)
+        let (mut submission, rest) = decode_start::<Self>(after_version(bytes)?, Self::BYTES_MAX, "submission")?;
+        let (history, []) = split_history(rest) else { return Err(Malformed("submission").into()) };
+        submission.request.history = history;
+        Ok(submission)
     }
 }
 
@@ -198,6 +217,23 @@ impl<'a> Reply<'a> {
     }
 }
 
+/// Decodes the start of `bytes`, and returns the rest too.
+fn decode_start<'a, T: BorshDeserialize>(
+    bytes: &'a [u8],
+    bytes_max: usize,
+    what: &'static str,
+) -> Result<(T, &'a [u8]), Malformed> {
+    if bytes.len() > bytes_max {
+        return Err(Malformed("message: it is too long"));
+    }
+    let mut reader = Reader(bytes);
+    Ok((reader.get(what)?, reader.0))
+}
+
+fn split_history(bytes: &[u8]) -> (Option<Hash>, &[u8]) {
+    bytes.split_first_chunk().map_or((None, bytes), |(&name, rest)| (Some(Hash(name)), rest))
+}
+
 fn after_version(bytes: &[u8]) -> Result<&[u8], MessageError> {
     // No version's messages are text, so an update would not help whoever posts some.
     let is_text = bytes.iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace());
@@ -206,6 +242,17 @@ fn after_version(bytes: &[u8]) -> Result<&[u8], MessageError> {
         &[version @ 1..=u8::MAX, ..] if !is_text => Err(MessageError::OtherVersion(OtherVersion(version))),
         _ => Err(Malformed("message: it has no version").into()),
     }
+}
+
+#[test]
+fn a_history_is_the_last_field_before_the_halvings() {
+    let plain = Request::new(Height(1), Hash::default(), Header::query(Height(1)));
+    let request = Request { history: Some(Hash([7; 32])), ..plain.clone() };
+    assert_eq!(request.encode(), [plain.encode(), vec![7; 32]].concat());
+    let submission = Submission { transaction: vec![1], request: request.clone() };
+    assert_eq!(Submission::decode(&submission.encode()), Ok(submission));
+    let halved = Request { page_halvings: 3, ..request };
+    assert_eq!(Request::decode(&halved.encode()), Ok(halved));
 }
 
 #[test]

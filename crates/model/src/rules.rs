@@ -14,6 +14,8 @@ use crate::Alphabet;
 #[non_exhaustive]
 pub struct Rules {
     pub version: u16,
+    /// Whether a restart from old data begins with a naming block, which gives the new history a name of its own.
+    pub names_histories: bool,
     /// Whether no key can be both a server's and a member's, or come back after it was revoked.
     pub keeps_roles_apart: bool,
     /// Whether a transaction is aborted, and not rejected, if others' writes have made its reads too costly to check.
@@ -85,6 +87,7 @@ impl Rules {
     /// Released with Troth 0.1.0. Never change what it does.
     pub const V1: &Self = &Self {
         version: 1,
+        names_histories: false,
         keeps_roles_apart: false,
         aborts_for_old_reads: false,
         has_revocable_votes: false,
@@ -157,6 +160,7 @@ impl Rules {
         has_unicode_case: true,
         withholds_text_from_reasons: true,
         checks_name_their_zone: true,
+        names_histories: true,
         ..*Self::V3
     };
 

@@ -14,8 +14,8 @@ pub(crate) mod servers;
 pub(crate) mod signer;
 
 use crate::{
-    ColumnId, Condition, Consent, Domain, Expression, Governance, Guard, Hash, KeyScope, Malformed, PublicKey, Reads,
-    Rules, SecretKey, Signature, TableId, Timestamp, TransactionId, Value, digest,
+    ColumnId, Condition, Consent, Domain, Expression, Governance, Guard, Hash, History, KeyScope, Malformed, PublicKey,
+    Reads, Rules, SecretKey, Signature, TableId, Timestamp, TransactionId, Value, digest,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -91,6 +91,8 @@ struct Signed {
     signer: PublicKey,
     signature: Signature,
     id: TransactionId,
+    /// The history in which its signature is checked. The id is the same in all, since they share their early receipts.
+    history: History,
     bytes: Vec<u8>,
 }
 
@@ -108,42 +110,45 @@ impl Transaction {
     /// A block may include a transaction only if it expires within this long of the block's time.
     pub const LIFE_MAX: Duration = Duration::from_secs(3600);
 
-    pub fn sign(self, network: Hash, key: &SecretKey) -> SignedTransaction {
-        self.signed_with(network, |message| key.sign(message))
+    pub fn sign(self, history: impl Into<History>, key: &SecretKey) -> SignedTransaction {
+        self.signed_with(history, |message| key.sign(message))
     }
 
     /// What is signed. A key that is held elsewhere signs this, and hands the result to [`Self::signed_with`].
-    pub fn message(&self, network: Hash) -> Vec<u8> {
-        id_of(network, self.expiry, &wire::encode(self)).message()
+    pub fn message(&self, history: impl Into<History>) -> Vec<u8> {
+        let history = history.into();
+        id_of(history.network, self.expiry, &wire::encode(self)).message_in(history)
     }
 
-    pub fn signed_with(self, network: Hash, sign: impl FnOnce(&[u8]) -> Signature) -> SignedTransaction {
+    pub fn signed_with(self, history: impl Into<History>, sign: impl FnOnce(&[u8]) -> Signature) -> SignedTransaction {
+        let history = history.into();
         let mut bytes = wire::encode(&self);
-        let id = id_of(network, self.expiry, &bytes);
-        let signature = sign(&id.message());
+        let id = id_of(history.network, self.expiry, &bytes);
+        let signature = sign(&id.message_in(history));
         wire::put(&mut bytes, &signature);
-        SignedTransaction(Arc::new(Signed { signer: self.signer, signature, id, bytes }))
+        SignedTransaction(Arc::new(Signed { signer: self.signer, signature, id, history, bytes }))
     }
 }
 
 impl SignedTransaction {
     pub const BYTES_MAX: usize = 512 << 10;
 
-    pub fn decode(network: Hash, bytes: &[u8]) -> Result<Self, Malformed> {
-        let signed = Self::decode_envelope(network, bytes)?;
+    pub fn decode(history: impl Into<History>, bytes: &[u8]) -> Result<Self, Malformed> {
+        let signed = Self::decode_envelope(history, bytes)?;
         signed.check_well_formed().map(|()| signed)
     }
 
     /// Reads only the signer, the id and the signature, which takes one hash. The statements can take a hundred times
     /// longer to decode, so a server checks them only once the signature has proved good.
-    pub fn decode_envelope(network: Hash, bytes: &[u8]) -> Result<Self, Malformed> {
+    pub fn decode_envelope(history: impl Into<History>, bytes: &[u8]) -> Result<Self, Malformed> {
+        let history = history.into();
         if bytes.len() > Self::BYTES_MAX {
             return Err(Malformed("transaction: it is over 512 KiB, so split it"));
         }
         let (signed_bytes, &signature) = bytes.split_last_chunk().ok_or(Malformed("transaction"))?;
         let (signer, _salt, expiry): (_, [u8; 16], _) = Reader(signed_bytes).get("transaction")?;
-        let id = id_of(network, expiry, signed_bytes);
-        Ok(Self(Arc::new(Signed { signer, signature: Signature(signature), id, bytes: bytes.to_vec() })))
+        let id = id_of(history.network, expiry, signed_bytes);
+        Ok(Self(Arc::new(Signed { signer, signature: Signature(signature), id, history, bytes: bytes.to_vec() })))
     }
 
     /// What [`Self::decode_envelope`] left unchecked.
@@ -181,6 +186,10 @@ impl SignedTransaction {
         self.0.id
     }
 
+    pub fn history(&self) -> History {
+        self.0.history
+    }
+
     pub fn signer(&self) -> PublicKey {
         self.0.signer
     }
@@ -209,12 +218,12 @@ impl SignedTransaction {
     }
 
     pub fn is_signed(&self) -> bool {
-        self.signer().signed(&self.id().message(), &self.0.signature)
+        self.signer().signed(&self.id().message_in(self.0.history), &self.0.signature)
     }
 
     /// Checks many at once. If the answer is no, [`Self::is_signed`] tells which.
     pub fn all_signed<'a>(all: impl IntoIterator<Item = &'a Self>, random: impl rand_core::CryptoRng) -> bool {
-        let items = all.into_iter().map(|Self(one)| (one.signer, one.id.message(), one.signature));
+        let items = all.into_iter().map(|Self(one)| (one.signer, one.id.message_in(one.history), one.signature));
         PublicKey::all_signed(items, random)
     }
 

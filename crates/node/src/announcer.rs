@@ -70,7 +70,7 @@ fn due(
     let expiry = troth_model::Timestamp(now.0 / period_ms * period_ms).after(TRANSACTION_LIFE);
     let statements = vec![Statement::Govern(Governance::Announce { announcement, last_at: record.announced_at })];
     let transaction = Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements };
-    Some(transaction.sign(newest.header.network, key))
+    Some(transaction.sign(service.intake.history(), key))
 }
 
 fn wanted(record: &ServerRecord, advertised: &Advertised, incarnation: Option<u64>) -> Announcement {

@@ -13,7 +13,7 @@ use commonware_utils::ordered::Set;
 use std::{io, sync::Arc};
 use troth_database::Allowance;
 use troth_model::{
-    Domain, EpochProof, Genesis, Hash, Header, Height, Rules, SignedTransaction, Timestamp, digest, wire,
+    Domain, EpochProof, Genesis, Hash, Header, Height, History, Rules, SignedTransaction, Timestamp, digest, wire,
 };
 
 use crate::{Error, PeerKey, peer_keys};
@@ -32,7 +32,7 @@ pub type Slot = Context<Digest, PeerKey>;
 /// What it takes to read the blocks of one epoch of one network.
 #[derive(Clone)]
 pub struct Chain {
-    pub network: Hash,
+    pub history: History,
     pub servers: Arc<Set<PeerKey>>,
     pub epoch: u64,
     /// The height of the last block before the epoch, which the engine knows as 0.
@@ -69,6 +69,8 @@ pub enum Boundary {
     Closing,
     /// It is the first of a later epoch, and carries the certificate of the last header before it.
     Opening(Vec<u8>),
+    /// It is empty, and ends its epoch by beginning a new history. See [`crate::ordering::RestartCall`].
+    Naming,
 }
 
 /// A head, with the transactions that its `body` names. Whether they are any good is not known yet.
@@ -133,7 +135,7 @@ impl Chain {
     /// For epoch 0. [`crate::Epoch::chain`] gives that of any epoch.
     pub fn new(founding: &Genesis) -> Result<Self, Error> {
         let servers = Arc::new(peer_keys(&founding.committee)?);
-        Ok(Self { network: founding.id(), servers, epoch: 0, base: Height(0) })
+        Ok(Self { history: founding.id().into(), servers, epoch: 0, base: Height(0) })
     }
 
     /// The number by which the engine and its log know the block at `height`. Earlier epochs' blocks have none.
@@ -216,12 +218,12 @@ pub fn write_transactions(transactions: &[SignedTransaction], out: &mut impl Buf
 }
 
 /// Their statements are checked along with their signatures, by `crate::signatures`.
-pub fn read_transactions(network: Hash, mut bytes: &[u8]) -> Option<Vec<SignedTransaction>> {
+pub fn read_transactions(history: History, mut bytes: &[u8]) -> Option<Vec<SignedTransaction>> {
     let mut transactions = Vec::new();
     while !bytes.is_empty() {
         let (len, rest) = bytes.split_first_chunk()?;
         let (transaction, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-        transactions.push(SignedTransaction::decode_envelope(network, transaction).ok()?);
+        transactions.push(SignedTransaction::decode_envelope(history, transaction).ok()?);
         bytes = rest;
     }
     Some(transactions)
@@ -251,7 +253,7 @@ impl Read for Block {
         let head = Head::decode(&Bytes::read_cfg(bytes, &(..=HEAD_BYTES_MAX).into())?).ok_or(invalid("bad head"))?;
         let body = Bytes::read_cfg(bytes, &(..=BODY_BYTES_MAX).into())?;
         Bytes::read_cfg(bytes, &(..=VALUES_BYTES_MAX).into())?;
-        let transactions = read_transactions(chain.network, &body).ok_or(invalid("bad transaction"))?;
+        let transactions = read_transactions(chain.history, &body).ok_or(invalid("bad transaction"))?;
         Self::checked(chain, head, transactions).map_err(invalid)
     }
 }
@@ -306,7 +308,7 @@ mod tests {
     fn a_changed_byte_is_refused_or_changes_the_digest() {
         let committee = Committee(vec![SecretKey::from_seed([1; 32]).public()]);
         let founding = Genesis { time: Timestamp(0), committee, catalogue: Hash::default(), tries: Hash::default() };
-        let chain = Chain { network: Hash::default(), ..Chain::new(&founding).unwrap() };
+        let chain = Chain { history: Hash::default().into(), ..Chain::new(&founding).unwrap() };
         let transactions = vec![transaction(1), transaction(2)];
         let head = Head { body: SignedTransaction::body_hash(&transactions), ..Head::first(&founding) };
         let block = Block::new(head, transactions, chain.servers[0].clone());

@@ -84,7 +84,7 @@ impl Certifier {
         Ok(Self {
             server: server.into(),
             key: SecretKey::from_seed(key.seed()),
-            domain: HeaderDomain::new(epoch.founding()),
+            domain: HeaderDomain::of(epoch.history()),
             chain: epoch.chain()?,
             service,
             clock_check,

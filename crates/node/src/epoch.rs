@@ -3,10 +3,13 @@
 //! To the engine it is always epoch zero, and heights count from the last header of the epoch before. The signing namespace
 //! keeps the epochs apart. So the arguments about restores and leases, which assume one epoch, apply to each as they stand.
 
+use parking_lot::RwLock;
 use std::sync::Arc;
 use tokio::sync::watch;
 use troth_database::State;
-use troth_model::{Committee, EpochProof, Genesis, Header, Height, Malformed, Rules, UnknownRules};
+use troth_model::{
+    Committee, EpochProof, Genesis, Hash, Header, Height, History, Malformed, Request, Rules, UnknownRules,
+};
 use troth_trie::StoreError;
 use troth_verify::{TrustAnchor, Validators};
 
@@ -28,14 +31,19 @@ pub struct Epoch {
 struct Start {
     proof: EpochProof,
     /// The committee of the epoch before, which signed the proof.
-    signers: Committee,
+    signers: Validators,
+    history: History,
     views_before: u64,
     committee_since: u64,
 }
 
 /// The proofs of the epochs that a validator or a mirror has reached, which it has verified. Its clones share them.
 #[derive(Clone, Default)]
-pub struct Epochs(watch::Sender<Vec<Arc<EpochProof>>>);
+pub struct Epochs {
+    proofs: watch::Sender<Vec<Arc<EpochProof>>>,
+    /// The epoch that each restart ended, and the name of the history that it began. Every request is compared with the last.
+    restarts: Arc<RwLock<Vec<(u64, Hash)>>>,
+}
 
 impl Epoch {
     pub fn first(founding: &Genesis) -> Self {
@@ -53,7 +61,8 @@ impl Epoch {
     pub fn next(&self, proof: EpochProof) -> Self {
         assert!(proof.is_consistent() && proof.header.epoch == self.number(), "the proof ends this epoch");
         let start = Start {
-            signers: self.committee().clone(),
+            signers: self.validators(),
+            history: self.history().past(&proof.header),
             views_before: self.views_before() + proof.header.view,
             committee_since: if proof.next.committee == *self.committee() {
                 self.committee_since()
@@ -67,6 +76,10 @@ impl Epoch {
 
     pub fn founding(&self) -> &Genesis {
         &self.founding
+    }
+
+    pub fn history(&self) -> History {
+        self.start.as_ref().map_or_else(|| self.founding.id().into(), |start| start.history)
     }
 
     /// The proof by which it began.
@@ -108,7 +121,7 @@ impl Epoch {
         header.epoch == self.number() && header.next_committee != self.base().next_committee
     }
 
-    /// What the engine puts before all that it signs, so that no vote counts in another epoch or on another network.
+    /// What the engine puts before all that it signs, so that no vote counts in another epoch, history or network.
     pub fn namespace(&self) -> Vec<u8> {
         let mut namespace = self.founding.namespace();
         namespace.extend(self.proof().iter().flat_map(|proof| proof.header.hash().0));
@@ -122,18 +135,17 @@ impl Epoch {
 
     pub fn chain(&self) -> Result<Chain, Error> {
         let servers = Arc::new(peer_keys(self.committee())?);
-        Ok(Chain { network: self.founding.id(), servers, epoch: self.number(), base: self.base().height })
+        Ok(Chain { history: self.history(), servers, epoch: self.number(), base: self.base().height })
     }
 
     /// The signers of its headers.
     pub fn validators(&self) -> Validators {
-        Validators::of(&self.founding, self.number(), self.committee().clone())
+        Validators::of(self.history(), self.number(), self.committee().clone())
     }
 
     /// Whether `certificate` is a quorum's for the last header of the epoch before. Not all servers hold the same one.
     pub fn is_opened_by(&self, certificate: &[u8]) -> bool {
         self.start.as_deref().is_some_and(|Start { proof: EpochProof { header, .. }, signers, .. }| {
-            let signers = Validators::of(&self.founding, header.epoch, signers.clone());
             signers.check_certificate(&header.id(), certificate).is_ok()
         })
     }
@@ -163,8 +175,11 @@ impl Epochs {
 
     /// Takes a verified proof, if it ends the newest epoch.
     pub fn push(&self, proof: EpochProof) {
-        self.0.send_if_modified(|proofs| {
+        self.proofs.send_if_modified(|proofs| {
             let is_next = proof.header.epoch == proofs.len() as u64;
+            if is_next && proof.header.is_restart() {
+                self.restarts.write().push((proof.header.epoch, proof.header.next_committee));
+            }
             proofs.extend(is_next.then(|| proof.into()));
             is_next
         });
@@ -175,13 +190,34 @@ impl Epochs {
         trust.proofs().iter().skip(self.newest_number() as usize).for_each(|proof| self.push(proof.clone()));
     }
 
+    /// The name of the newest epoch's history, unless that is the network's first.
+    pub fn history(&self) -> Option<Hash> {
+        self.restarts.read().last().map(|&(_, name)| name)
+    }
+
+    /// Rewrites the request of a client that is in another history, so that the reply proves the restart at once. Such a client's
+    /// heights and epochs mean nothing here. Only a client that has seen nothing of its history goes on to read the answer.
+    pub fn reconcile(&self, request: Request) -> Request {
+        if request.history == self.history() {
+            return request;
+        }
+        let restarts = self.restarts.read();
+        let next = request.history.map_or(Some(0), |name| Some(restarts.iter().position(|&(_, own)| own == name)? + 1));
+        let parted_in = next.and_then(|next| restarts.get(next)).map_or(0, |&(epoch, _)| epoch);
+        if !request.catching_up && request.epoch <= parted_in {
+            return request;
+        }
+        let header = Request::new(Height(0), request.catalogue, Header::query(Height(0)));
+        Request { epoch: request.epoch.min(parted_in), ..header }
+    }
+
     /// The last height of the epoch that holds `height`, if that epoch has ended.
     pub fn end_of(&self, height: Height) -> Option<Height> {
-        self.0.borrow().iter().map(|proof| proof.header.height).find(|&end| end >= height)
+        self.proofs.borrow().iter().map(|proof| proof.header.height).find(|&end| end >= height)
     }
 
     pub fn newest_number(&self) -> u64 {
-        self.0.borrow().len() as u64
+        self.proofs.borrow().len() as u64
     }
 
     pub fn newest(&self, founding: &Genesis) -> Epoch {
@@ -189,22 +225,22 @@ impl Epochs {
     }
 
     pub fn get(&self, founding: &Genesis, number: u64) -> Option<Epoch> {
-        let proofs = self.0.borrow();
+        let proofs = self.proofs.borrow();
         let earlier = proofs.get(..usize::try_from(number).ok()?)?;
         Some(earlier.iter().fold(Epoch::first(founding), |epoch, proof| epoch.next(EpochProof::clone(proof))))
     }
 
     /// What someone who knows only of `epoch` lacks, the oldest first.
     pub fn proofs_after(&self, epoch: u64) -> Vec<Arc<EpochProof>> {
-        self.0.borrow().get(usize::try_from(epoch).unwrap_or(usize::MAX)..).unwrap_or_default().into()
+        self.proofs.borrow().get(usize::try_from(epoch).unwrap_or(usize::MAX)..).unwrap_or_default().into()
     }
 
     pub fn proof_ending(&self, epoch: u64) -> Option<Arc<EpochProof>> {
-        self.0.borrow().get(usize::try_from(epoch).ok()?).cloned()
+        self.proofs.borrow().get(usize::try_from(epoch).ok()?).cloned()
     }
 
     /// Waits until a later epoch has begun.
     pub async fn ended(&self, epoch: u64) {
-        drop(self.0.subscribe().wait_for(|proofs| proofs.len() as u64 > epoch).await);
+        drop(self.proofs.subscribe().wait_for(|proofs| proofs.len() as u64 > epoch).await);
     }
 }

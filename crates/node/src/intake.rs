@@ -6,7 +6,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use tokio::sync::mpsc;
 use troth_database::{Inadmissible, Signer, Standings, State};
 use troth_model::{
-    BacklogProof, Hash, Header, Height, PublicKey, Request, Rules, SignedTransaction, Timestamp, TransactionId, wire,
+    BacklogProof, Hash, Header, Height, History, PublicKey, Request, Rules, SignedTransaction, Timestamp,
+    TransactionId, wire,
 };
 
 use crate::{
@@ -64,6 +65,11 @@ impl Intake {
         self.network
     }
 
+    /// The history for which a transaction must be signed.
+    pub fn history(&self) -> History {
+        History { network: self.network, name: self.states.epochs.history().unwrap_or(self.network) }
+    }
+
     /// How many transactions wait for a block.
     pub fn pending(&self) -> usize {
         self.mempool.len()
@@ -110,6 +116,10 @@ impl Intake {
     /// that was starved. An outdated verdict could let in what would count as this server's junk when it leads.
     pub(crate) fn hold(&self, screened: Screened, transaction: &SignedTransaction) -> Result<Added, Refusal> {
         signatures::check_allowed_by(screened.rules, transaction)?;
+        // The network may have restarted since the transaction was decoded.
+        if transaction.history() != self.history() {
+            return Err(Refusal::Busy);
+        }
         let add = |Screened { signer, height, .. }| self.mempool.add_screened(signer, transaction, height);
         match add(screened) {
             Some(added) => Ok(added),

@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 use troth_database::{Allowance, Signer};
-use troth_model::{Height, SignedTransaction, Timestamp, TransactionId};
+use troth_model::{Height, History, SignedTransaction, Timestamp, TransactionId};
 
 use crate::PeerKey;
 
@@ -367,6 +367,12 @@ impl Mempool {
     /// Forgets the void blocks that an engine made final after the `last` of its epoch, so that their transactions can come again.
     pub fn forget_blocks_after(&self, last: Height) {
         self.0.lock().ordered.retain(|(height, _)| *height <= last);
+    }
+
+    /// Forgets the transactions that were signed for another history than this one.
+    pub fn keep_only(&self, history: History) {
+        let held = Vec::from_iter(self.signers().into_iter().flat_map(|signer| self.held_for(signer)));
+        self.remove(held.iter().filter(|transaction| transaction.history() != history));
     }
 
     /// Takes out transactions that a mirror has finished passing on.

@@ -6,6 +6,7 @@
 
 mod back_pressure;
 mod block_shares;
+mod restart_call;
 mod suspensions;
 mod terms;
 pub(crate) mod validity;
@@ -13,6 +14,7 @@ mod watermark;
 
 pub use back_pressure::BackPressure;
 pub use block_shares::BlockShares;
+pub use restart_call::RestartCall;
 pub use terms::Terms;
 pub use watermark::Watermark;
 
@@ -187,8 +189,9 @@ impl Orderer {
     ) -> Digested<Block> {
         let time = now.max(parent.head().time.after(Duration::from_millis(1))).past_whole_second();
         let boundary = self.0.terms.boundary_after(parent);
-        let excluded =
-            excluded.filter(|_| boundary != Some(Boundary::Closing) && !self.is_void(parent.head().height.next()));
+        let is_last = matches!(boundary, Some(Boundary::Closing | Boundary::Naming));
+        let excluded = excluded.filter(|_| !is_last && !self.0.terms.is_restarting());
+        let excluded = excluded.filter(|_| !self.is_void(parent.head().height.next()));
         let is_behind = self.is_behind(parent);
         let excluded = excluded.filter(|_| !is_behind && !self.0.suspensions.lock().is_suspended(self.0.server));
         let excluded = excluded.map(|ids| BTreeSet::from_iter(ids.iter().copied().chain(self.0.mempool.held_back())));
@@ -212,7 +215,9 @@ impl Orderer {
         // Otherwise a member could get this server suspended, by sending transactions that are about to expire.
         // One that comes back from a void block was screened as of that block's date, which may be later than this one's.
         let expiries = time..=time.after(Transaction::LIFE_MAX);
-        transactions.retain(|transaction| expiries.contains(&transaction.id().expiry));
+        transactions.retain(|transaction| {
+            expiries.contains(&transaction.id().expiry) && self.0.terms.is_of_history(transaction)
+        });
         if !transactions.is_empty() {
             self.0.must_execute.fetch_max(parent.last_filled_for_child()[1].0, Ordering::Relaxed);
         }
@@ -229,7 +234,9 @@ impl Orderer {
             allowance: if transactions.is_empty() { Allowance::WHOLE } else { allowance },
             boundary,
         };
-        parent.child(head, transactions, slot.leader)
+        let block = parent.child(head, transactions, slot.leader);
+        self.0.terms.hear(block.inner());
+        block
     }
 
     /// Call it once the epoch's last block has been executed.
@@ -269,8 +276,8 @@ impl Orderer {
     /// Whether a proposed block may get this server's first vote. Unlike validity, that changes with time.
     pub fn is_welcome(&self, block: &Block) -> bool {
         let leader = block.head().leader;
-        block.transactions().is_empty()
-            || !self.0.suspensions.lock().is_suspended(leader) && !self.0.back_pressure.has_overrun(leader)
+        let may_order = || !self.0.suspensions.lock().is_suspended(leader) && !self.0.back_pressure.has_overrun(leader);
+        self.0.terms.hear(block) && (block.transactions().is_empty() || may_order())
     }
 
     /// Blocks its thread while it checks signatures.
@@ -279,6 +286,7 @@ impl Orderer {
         let Shared { terms, mempool, .. } = &*self.0;
         let checked = terms
             .check_boundary(block, parent)
+            .and_then(|()| terms.check_history(block))
             .and_then(|()| validity::check(terms.rules, block, parent, mempool, random));
         checked.inspect_err(|flaw| tracing::warn!(leader, view, "refused a block: {flaw}")).is_ok()
     }
@@ -332,6 +340,9 @@ impl Reporter for Orderer {
             && !self.is_void(block.inner().head().height)
         {
             let block = block.inner();
+            if block.head().boundary.is_none() {
+                self.0.terms.restart_call.note_ordinary_final_block();
+            }
             self.0.mempool.note_final(block.head().height, block.transactions());
             self.0.mempool.expire(block.head().time);
             self.0.delivered.fetch_max(block.head().height.0, Ordering::Release);

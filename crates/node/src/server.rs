@@ -11,7 +11,7 @@ use std::{
 };
 use tokio::sync::{Mutex, mpsc};
 use troth_database::{Database, State};
-use troth_model::{EpochConfig, EpochProof, Genesis, Header, Height, Rules, SecretKey, SignedTransaction};
+use troth_model::{EpochConfig, EpochProof, Genesis, Header, Height, Restart, Rules, SecretKey, SignedTransaction};
 use troth_trie::Store;
 
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
     feed::{Feed, Logs},
     gossip::{Batches, Gossip, Pace, Unchecked},
     mempool::{Mempool, backlog_notes::NoteExchange},
-    ordering::{BackPressure, Orderer, Terms},
+    ordering::{BackPressure, Orderer, RestartCall, Terms},
     p2p,
     relay::{Assembly, Relay, SlowAsks, Stock},
     runtime::WallClock,
@@ -67,6 +67,7 @@ struct EpochRun {
     consensus_context: ConsensusContext,
     key: SecretKey,
     advertised: Advertised,
+    restart_call: RestartCall,
     rules: &'static Rules,
     /// The header of the saved state.
     header: Header,
@@ -133,6 +134,7 @@ impl Server {
             consensus_context,
             key,
             advertised,
+            restart_call: RestartCall::default(),
             rules,
             header,
             certificate,
@@ -148,6 +150,11 @@ impl Server {
     /// Has it announce these addresses, if the network knows it by others.
     pub fn advertise(&mut self, advertised: Advertised) {
         self.epoch.advertised = advertised;
+    }
+
+    /// Has it call for a new history. See [`RestartCall::new`].
+    pub fn call_for_restart(&mut self, on_end: impl FnOnce() + Send + 'static) {
+        self.epoch.restart_call = RestartCall::new(on_end);
     }
 
     /// Its number in the epoch in which it starts.
@@ -215,6 +222,10 @@ impl EpochRun {
         }
         let rules = Rules::of_version(next.rules)?;
         mempool.forget_blocks_after(header.height);
+        if let Some(restart) = Restart::by(&header) {
+            tracing::warn!("{restart}");
+            mempool.keep_only(epoch.history());
+        }
         old.clock_check.begin_epoch(&next.committee, header.view);
         let mut consensus_context = ConsensusContext::new(&epoch, &self.key, *timing, *limits)?;
         consensus_context.clock_check = old.clock_check.clone();
@@ -237,6 +248,7 @@ impl EpochRun {
         Queues { news, wishes }: Queues,
     ) -> Result<State, Error> {
         let (own, base) = (saved.server(&self.key.public())?, self.consensus_context.epoch.base());
+        self.restart_call.begin_epoch(self.consensus_context.epoch.committee(), base.is_restart());
         self.consensus_context.is_row_of_this_epoch =
             self.header != base && own.as_ref().is_some_and(|own| own.announced_at >= Some(base.time.int() / 1000));
         self.consensus_context.committed_incarnation = own.and_then(|own| own.announcement.incarnation);
@@ -371,8 +383,8 @@ impl EpochRun {
         let pace = Pace::new(move || clock.current(), others, consensus_context.faults);
         let (gossip_out, gossip_in) = channels.take(Channel::Gossip);
         let gossip_in = Batches::new(gossip_out.clone(), gossip_in, pace.clone());
-        let (network, hearer) = (consensus_context.chain.network, unchecked.clone());
-        let hearing = runtime.child("hearing").spawn(move |runtime| hearer.hear(runtime, network, gossip_in, checker));
+        let (history, hearer) = (consensus_context.chain.history, unchecked.clone());
+        let hearing = runtime.child("hearing").spawn(move |runtime| hearer.hear(runtime, history, gossip_in, checker));
         let (to_certifier, executed) = mpsc::channel(1);
         let executor = Executor {
             server: consensus_context.number,
@@ -447,7 +459,13 @@ impl EpochRun {
                 "this network stays under rules 1, since its schema or its committee is too large to upgrade"
             );
         }
-        Terms { rules: self.rules, later_epoch: Some(epoch.clone()).filter(|epoch| epoch.number() > 0), can_close }
+        Terms {
+            rules: self.rules,
+            later_epoch: Some(epoch.clone()).filter(|epoch| epoch.number() > 0),
+            can_close,
+            can_restart: self.rules.names_histories && epoch.committee().0.len() <= EpochConfig::SERVERS_MAX,
+            restart_call: self.restart_call.clone(),
+        }
     }
 
     /// Lets followers read the blocks of the epoch before, if this server was a validator in it.

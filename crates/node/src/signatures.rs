@@ -117,7 +117,7 @@ mod tests {
         let sent = [malformed(), transaction(1)];
         let mut message = Vec::new();
         crate::write_transactions(&sent, &mut message);
-        let arrived = crate::block::read_transactions(Default::default(), &message).unwrap();
+        let arrived = crate::block::read_transactions(troth_model::Hash::default().into(), &message).unwrap();
         assert!(arrived == sent && arrived[0].is_signed());
         assert_eq!(check_each(&[&arrived[0], &arrived[1]], &mut rand::rng()), [false, true]);
         assert!(!all_good(&arrived, &mut rand::rng()));

@@ -130,7 +130,7 @@ impl Timekeeper {
         clock_check: ClockCheck,
         status: Arc<Status>,
     ) -> Result<Self, Error> {
-        let (domain, committee) = (StampDomain::of_epoch(epoch.founding(), epoch.number()), epoch.committee().clone());
+        let (domain, committee) = (StampDomain::of_epoch(epoch.history(), epoch.number()), epoch.committee().clone());
         let servers = Vec::from_iter(peer_keys(&committee)?);
         let peers = Peers::new(number, servers.len() as u16, committee.faults());
         Ok(Self {

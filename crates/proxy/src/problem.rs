@@ -128,6 +128,7 @@ impl From<Error> for Problem {
             // XX001 means corrupted data, which would accuse the servers.
             Error::Refused(_) if error.is_other_version() => "58000",
             Error::Busy(_) => "53000",
+            Error::Restarted(_) => "55000",
             Error::Refused(_) | Error::Fork(_) => "XX001",
             Error::Answer(AnswerError::Undefined(undefined)) => sqlstate::of_arithmetic(*undefined),
             Error::Answer(AnswerError::Invalid(kind, _)) => sqlstate::of_error(*kind),

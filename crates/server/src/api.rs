@@ -33,8 +33,8 @@ use tokio::{
 };
 use troth_client::{Restore, Stall};
 use troth_model::{
-    Freshness, Hash, Height, Malformed, PEER_VERSION, PROGRAM_VERSION, Receipt, Reply, Request, SignedTransaction,
-    Submission, TimeReading, Timestamp, WIRE_VERSION,
+    Freshness, Hash, Height, History, Malformed, PEER_VERSION, PROGRAM_VERSION, Receipt, Reply, Request,
+    SignedTransaction, Submission, TimeReading, Timestamp, WIRE_VERSION,
 };
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -304,8 +304,12 @@ async fn submit(
     body: Body,
 ) -> Result<Vec<u8>, Refused> {
     let body = read(body, Submission::BYTES_MAX).await?;
-    let (transaction, request) = decode_submission(api.service.intake.network(), &body)?;
+    let (transaction, request) = decode_submission(api.service.intake.history(), &body)?;
     let freshness = request.freshness;
+    // Its signature is for another history, and the reply proves the restart.
+    if request.history != api.service.states.epochs.history() {
+        return Ok(api.dated(freshness, &admission, pin!(api.answer(request, &admission))).await?);
+    }
     let intake = api.service.intake.clone();
     let settled = api.service.intake.settled(transaction.id());
     let is_hedge = has_flag(flags.as_deref(), "hedge");
@@ -356,9 +360,9 @@ async fn submit(
     Ok(api.dated(freshness, &admission, pin!(answer)).await?)
 }
 
-fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, EncodedRequest), Refusal> {
+fn decode_submission(history: History, body: &[u8]) -> Result<(SignedTransaction, EncodedRequest), Refusal> {
     let Submission { transaction, request } = Submission::decode(body)?;
-    let transaction = SignedTransaction::decode_envelope(network, &transaction)?;
+    let transaction = SignedTransaction::decode_envelope(history, &transaction)?;
     // Otherwise any query could pass for a write, and so escape load shedding.
     if request.query != Receipt::query(transaction.id()) {
         return Err(Malformed("submission: its request must ask for the transaction's receipt").into());
@@ -564,7 +568,7 @@ impl Api {
         let pages = request.cheap_pages;
         let is_any_age = admission.validator.is_some() || admission.accepts_stale;
         let answer = if is_any_age { States::answer_validator } else { States::answer };
-        let work = move || answer(&states, &request.decode()?);
+        let work = move || answer(&states, &states.epochs.reconcile(request.decode()?));
         match admission.validator {
             Some(validator) => self.state_sync.run(Source::numbered(validator), Class::Query, work).await?,
             None => self.worker_pools.run(&admission.caller, pages, work).await,

@@ -2,8 +2,9 @@
 
 use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 use troth_database::StateBuilderError;
-use troth_model::{Height, PublicKey};
+use troth_model::{Hash, Height, PublicKey, Restart};
 use troth_trie::StoreError;
+use troth_verify::Rejection;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -61,6 +62,15 @@ pub enum Error {
     #[error("replaying the blocks that this server lacks would take about {} s, and a snapshot less", .0.as_secs())]
     LongReplay(Duration),
     /// It never leaves this crate: the server starts again within its process.
+    #[error("{}", troth_client::Error::Restarted(*.0))]
+    Restarted(Restart),
+    #[error(
+        "{0}, so this mirror has stopped. Its `data` may hold the last copy of confirmed writes. To follow, start it with a \
+         network.json from `troth cluster export --accept-restart NAME`"
+    )]
+    MirrorLeftBehind(Restart),
+    #[error("no server in reach proves a restart that begins the history {0}")]
+    UnknownHistory(Hash),
     #[error("the committee has changed, so this server starts again")]
     NewRole,
     #[error("{0}")]
@@ -139,6 +149,16 @@ pub enum BackupError {
         .0.as_secs()
     )]
     NoNewBlock(std::time::Duration),
+    #[error(
+        "the backup is of a later history than network.json, since {0}. Check it with a file from \
+         `troth cluster export --accept-restart NAME`"
+    )]
+    LaterHistory(Restart),
+    #[error(
+        "the backup is of a history that was given up, since {0}. Keep it, since it may hold the last copy of confirmed writes, \
+         and check it with a network.json from before that restart"
+    )]
+    Abandoned(Restart),
     #[error("the backup is of another network")]
     OtherNetwork,
     #[error(
@@ -166,6 +186,15 @@ impl BackupError {
     }
 
     /// For a failure of the backup's own store.
+    /// For a backup whose proofs or certificate were not believed.
+    pub(crate) fn of_rejection(rejection: Rejection) -> Error {
+        match rejection {
+            Rejection::Restarted(restart) => Self::LaterHistory(restart).into(),
+            Rejection::Abandoned(restart) => Self::Abandoned(restart).into(),
+            other => Self::damaged(other),
+        }
+    }
+
     pub(crate) fn of_store(failure: StoreError) -> Error {
         match failure {
             StoreError::Damaged(why) => Self::damaged(why),
@@ -188,6 +217,15 @@ impl Error {
         match self {
             Self::Node(error) => error.calls_for_snapshot(),
             _ => matches!(self, Self::Foreign(_) | Self::LongReplay(_)),
+        }
+    }
+}
+
+impl From<troth_client::Error> for Error {
+    fn from(error: troth_client::Error) -> Self {
+        match error {
+            troth_client::Error::Restarted(restart) => Self::Restarted(restart),
+            other => Self::Unanswered(other.to_string()),
         }
     }
 }

@@ -9,6 +9,7 @@
 //! tls/            its certificate and that certificate's key, if a private authority issued them
 //! pid             its process id, while it runs
 //! voted/          the record of its last vote, by which it notices a restore
+//! restart         an empty file, while it calls for a new history on its operator's word
 //! executed        the newest block that it has executed, by which a state sync notices a fork
 //! data/network-ID an empty file that names the network, as another does in data/log/
 //! data/state/     the tries
@@ -39,6 +40,7 @@ pub const ROSTER: &str = "servers.json";
 pub const RETIRED: &str = "retired";
 pub const PID: &str = "pid";
 pub const VOTED: &str = "voted";
+pub const RESTART: &str = "restart";
 pub const EXECUTED: &str = "executed";
 pub const DATA: &str = "data";
 pub const STATE: &str = "data/state";

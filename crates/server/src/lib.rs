@@ -38,7 +38,7 @@ pub use mirror::Mirror;
 pub use recovery::{
     backup,
     salvage::Salvage,
-    second_history::{Restart, allow_second_history},
+    second_history::{KnownValidators, allow_second_history},
     state_sync::{Rebuilt, rebuild_from_backup},
 };
 pub use settings::advertised_url;

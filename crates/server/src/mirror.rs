@@ -185,8 +185,13 @@ impl Following<'_> {
         }
         let mut replica = self.open(phones, &service, &upstreams)?;
         let database = replica.database().clone();
-        let Some(unreached) = self.replay_own_log(&mut replica, &service, stop.as_mut())? else { return Ok(()) };
+        let Some(unreached) = self.replay_own_log(&mut replica, &service, attempts.record.newest(), stop.as_mut())?
+        else {
+            return Ok(());
+        };
+        let untold = self.first_untold_epoch(replica.header());
         let Some(start) = until_stopped(phones, self.start(&replica, &upstreams), &mut stop) else { return Ok(()) };
+        upstreams.check_for_restart(untold)?;
         let (header, started) = (replica.header().clone(), start?);
         // The next epoch has begun, so nobody needs a leaver's last blocks any more.
         service.states.stop_answering();
@@ -219,6 +224,7 @@ impl Following<'_> {
         let follower = Follower {
             upstreams: upstreams.servers.clone(),
             key: self.operator.as_ref().map(|operator| operator.key.public()),
+            stops_at_restart_from: untold,
             database,
             service: service.clone(),
             record: attempts.record.clone(),
@@ -232,6 +238,7 @@ impl Following<'_> {
                 biased;
                 Some(failure) = failures.recv() => Some(Err(failure.into())),
                 () = stop => None,
+                failure = upstreams.finds_restart(untold) => Some(Err(failure)),
                 () = roster.finds_other_upstreams(&upstreams.servers), if follow.is_empty() => Some(Err(Error::NewRole)),
                 // A mirror can do without f upstreams, but in a bare quorum the one that is missing may be all that answers.
                 () = roster.supersedes(&upstreams.servers), if is_awaited => Some(Err(Error::NewRole)),
@@ -242,7 +249,16 @@ impl Following<'_> {
         // It pulls on this thread, so that no crowd of clients delays a block. Each side ends when the other does.
         let (followed, ended) = blocking::join(phones, follower.run(replica, pulled), watch);
         roster.follow(upstreams.servers.signature_cache().trust().proofs());
-        ended.map_or(Ok(()), |ended| followed.and(ended))
+        ended.map_or(Ok(()), |ended| upstreams.check_for_restart(untold).and(followed).and(ended))
+    }
+
+    /// The first epoch whose end this server would stop at if it were a restart. A mirror follows only the restarts that its
+    /// `network.json` proves, or that lie behind its `own` header. A validator or a candidate goes where its committee does.
+    fn first_untold_epoch(&self, own: &Header) -> u64 {
+        match self.operator {
+            Some(_) => u64::MAX,
+            None => self.roster.file_epoch().max(own.epoch + u64::from(own.is_restart())),
+        }
     }
 
     fn is_validator(&self) -> bool {
@@ -287,6 +303,7 @@ impl Following<'_> {
         &self,
         replica: &mut Replica,
         service: &Service,
+        recorded: Option<FinalBlock>,
         mut stop: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<Option<Vec<FinalBlock>>, Error> {
         if self.operator.is_none() {
@@ -294,7 +311,7 @@ impl Following<'_> {
         }
         let (trust, mut is_stopping) = (self.roster.trust(), false);
         let log = OwnLog::find(self.dir, &trust, &self.limits)?;
-        let unreached = log.replay(replica, service, || {
+        let unreached = log.replay(replica, service, recorded, || {
             is_stopping = is_stopping || stop.as_mut().now_or_never().is_some();
             is_stopping
         });
@@ -337,6 +354,7 @@ impl Following<'_> {
                 }
                 (own.clone(), Timestamp(u64::MAX))
             }
+            failure = upstreams.finds_restart(self.first_untold_epoch(own)) => return Err(failure),
             proven = upstreams.header(own.height) => proven?,
             () = self.roster.finds_later_history(&upstreams.servers) => return Err(Error::NewRole),
             () = self.roster.finds_other_upstreams(&upstreams.servers), if self.follow.is_empty() => {

@@ -36,6 +36,7 @@ mod mark;
 mod memory_copy;
 mod moves;
 mod note;
+pub mod restart_call;
 mod token;
 
 use std::{
@@ -83,7 +84,8 @@ pub fn note_restore(dir: &Path, _: &Claim) -> Result<(), Error> {
         voted.erase_tokens()?;
         voted.remove_bounds()
     };
-    VoteRecordFolder::read(dir).and_then(declare).map_err(cannot("write in", &dir.join(VOTED)))
+    VoteRecordFolder::read(dir).and_then(declare).map_err(cannot("write in", &dir.join(VOTED)))?;
+    restart_call::withdraw(dir)
 }
 
 /// Tells the stopped server in `dir` that at most `liars` servers lie. If it has lost votes, f + 1 + `liars` peers with
@@ -94,7 +96,8 @@ pub fn bound_liars(dir: &Path, liars: usize) -> Result<(), Error> {
         return Err(Error::TooManyLiars(faults));
     }
     let _claim = Claim::take(dir)?;
-    give_word(dir, |voted| voted.bound_liars(liars))
+    give_word(dir, |voted| voted.bound_liars(liars))?;
+    restart_call::withdraw(dir)
 }
 
 /// Says that the stopped server in `dir` has sent no vote that its folder does not know of. If that is untrue, the server
@@ -111,18 +114,8 @@ pub fn allow_second_history(dir: &Path, _: &Claim, awaited: Awaited) -> Result<(
     give_word(dir, |voted| {
         voted.awaited = awaited;
         voted.vouch(true)
-    })
-}
-
-/// Whether the folder `dir` has itself cast the last vote in its record, and so is no copy.
-pub fn is_original(dir: &Path) -> Result<bool, Error> {
-    let voted = VoteRecordFolder::read(dir).map_err(cannot("read", &dir.join(VOTED)))?;
-    // A vouching makes a copy's mark genuine, and its start then takes over at that mark's view.
-    let is_own = |mark: Mark| {
-        let incarnation = troth_node::consensus::incarnation_at(mark.vote.view, voted.incarnation);
-        !mark.is_vouched && mark.vote != Step::default() && voted.incarnation < Some(incarnation)
-    };
-    Ok(!voted.is_in_doubt() && voted.genuine().is_some_and(|(_, mark)| is_own(mark)))
+    })?;
+    restart_call::make(dir)
 }
 
 fn give_word(dir: &Path, write: impl FnOnce(&mut VoteRecordFolder) -> io::Result<()>) -> Result<(), Error> {

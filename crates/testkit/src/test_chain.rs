@@ -330,7 +330,7 @@ impl TestChain {
         coverage: impl Fn(u16) -> Coverage,
     ) -> TimeReading {
         let batch = Nonce::batch((0..16).map(|n| if n == 5 { nonce } else { Nonce([100 + n; 32]) }));
-        let domain = StampDomain::of_epoch(&self.network.founding, self.trust.epoch());
+        let domain = StampDomain::of_epoch(self.trust.history(), self.trust.epoch());
         let stamp = |&(server, time): &(u16, Timestamp)| {
             let header_age_ms = time.since(self.header.time).as_millis().try_into().unwrap_or(u16::MAX);
             let coverage = coverage(server);

@@ -2,17 +2,23 @@
 //!
 //! The founding names the first committee. The last header of each epoch names the next, and an [`EpochProof`] shows that
 //! header with its certificate. So a chain of proofs leads from any `network.json` to the newest committee.
+//!
+//! A restart ends an epoch too, so the same chain says which [`History`] the network is in. Only the newest known committee can
+//! move an anchor on to a new history. A restart from an earlier epoch is signed by keys that may have been retired since, so an
+//! anchor only reports that.
 
 use crate::{CertifiedHeader, Rejection, Validators};
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Committee, Domain, EpochProof, Genesis, Hash, Header, Network, PublicKey, StampDomain, digest,
+    Catalogue, Committee, Domain, EpochProof, Genesis, Hash, Header, History, Network, PublicKey, Restart, StampDomain,
+    digest,
 };
 
 /// A network's founding, which is all that is believed without proof, and the epochs that are proven to have ended.
 #[derive(Clone, Debug)]
 pub struct TrustAnchor {
-    id: Hash,
+    /// That of the newest epoch.
+    history: History,
     founding: Arc<Genesis>,
     catalogue: Arc<Catalogue>,
     /// The proof at place e ends epoch e.
@@ -35,7 +41,7 @@ impl TrustAnchor {
             return Err(Rejection::BadNetwork("its catalogue is not the one it was founded with"));
         }
         let first = Self {
-            id: *id,
+            history: History::from(*id),
             founding: founding.clone().into(),
             catalogue: Catalogue::decode(catalogue).map_err(Rejection::of_proven_catalogue)?.into(),
             proofs: Arc::new([]),
@@ -46,9 +52,17 @@ impl TrustAnchor {
         followed.ok_or(Rejection::BadNetwork("its `epochs` do not follow from its founding"))
     }
 
-    /// The anchor that `proofs` lead to. Those of epochs that are known to have ended are not read: see [`Self::rival`].
+    /// The anchor that `proofs` lead to. Those of epochs that are known to have ended count only if they show another history.
+    /// For the rest, see [`Self::rival`].
     pub fn follow(&self, proofs: &[EpochProof]) -> Result<Self, Rejection> {
-        let (mut validators, mut known) = (self.validators.clone(), self.proofs.to_vec());
+        self.check_history(proofs)?;
+        self.extend(proofs)
+    }
+
+    fn extend(&self, proofs: &[EpochProof]) -> Result<Self, Rejection> {
+        let mut validators = self.validators.clone();
+        let mut known = self.proofs.to_vec();
+        let mut history = self.history;
         for proof in proofs.iter().skip_while(|proof| proof.header.epoch < self.epoch()) {
             let EpochProof { header, certificate, next } = proof;
             self.check_network(header)?;
@@ -56,13 +70,33 @@ impl TrustAnchor {
             if !is_after_start(header, &known) {
                 return Err(Rejection::OutsideEpoch(header.epoch));
             }
-            if !proof.is_consistent() || !is_sound(&next.committee) {
+            // No signature covers the configuration after a restart.
+            let rules = known.last().map_or(self.catalogue.rules().version, |before| before.next.rules);
+            let is_unchanged = next.rules == rules && next.committee == *validators.committee();
+            if !proof.is_consistent() || !is_sound(&next.committee) || header.is_restart() && !is_unchanged {
                 return Err(Rejection::BadEpochProof(header.epoch));
             }
-            validators = Validators::of(&self.founding, next.number, next.committee.clone());
+            history = history.past(header);
+            validators = Validators::of(history, next.number, next.committee.clone());
             known.push(proof.clone());
         }
         Ok(self.with_proofs(known.into()))
+    }
+
+    /// Fails if `proofs` part from the known ones, and a restart on either side explains that. The later restart is the one that holds.
+    pub fn check_history(&self, proofs: &[EpochProof]) -> Result<(), Rejection> {
+        let differs =
+            |proof: &&EpochProof| self.proof(proof.header.epoch).is_some_and(|own| own.header != proof.header);
+        let Some(epoch) = proofs.iter().find(differs).map(|proof| proof.header.epoch) else { return Ok(()) };
+        let last_restart = |proofs: &[EpochProof]| {
+            let is_since = |proof: &&EpochProof| proof.header.epoch >= epoch && proof.header.is_restart();
+            proofs.iter().rfind(is_since).map(|proof| proof.header.time)
+        };
+        if last_restart(proofs) > last_restart(&self.proofs) {
+            let theirs = self.as_of(epoch).extend(proofs)?;
+            return theirs.restart_since(epoch).map_or(Ok(()), |restart| Err(Rejection::Restarted(restart)));
+        }
+        self.restart_since(epoch).map_or(Ok(()), |restart| Err(Rejection::Abandoned(restart)))
     }
 
     /// The anchor of a client that has not heard of the end of `epoch`.
@@ -73,9 +107,10 @@ impl TrustAnchor {
 
     fn with_proofs(&self, proofs: Arc<[EpochProof]>) -> Self {
         let committee = proofs.last().map_or(&self.founding.committee, |proof| &proof.next.committee);
-        let validators = Validators::of(&self.founding, proofs.len() as u64, committee.clone());
-        let stamp_domain = StampDomain::of_epoch(&self.founding, proofs.len() as u64);
-        Self { proofs, validators, stamp_domain, ..self.clone() }
+        let history = History::after(self.id(), &proofs);
+        let validators = Validators::of(history, proofs.len() as u64, committee.clone());
+        let stamp_domain = StampDomain::of_epoch(history, proofs.len() as u64);
+        Self { history, proofs, validators, stamp_domain, ..self.clone() }
     }
 
     /// Checks a header of any known epoch. One of an ended epoch is as good as that epoch's keys still are, so an answer
@@ -102,7 +137,11 @@ impl TrustAnchor {
             header == last || header.height < last.height && header.time < last.time && names_no_other
         };
         let is_inside = is_after_start(header, earlier) && later.first().is_none_or(is_within);
-        if is_inside { Ok(()) } else { Err(Rejection::OutsideEpoch(header.epoch)) }
+        match self.restart_since(header.epoch).filter(|_| later[0].header.is_restart()) {
+            _ if is_inside => Ok(()),
+            Some(restart) => Err(Rejection::Abandoned(restart)),
+            None => Err(Rejection::OutsideEpoch(header.epoch)),
+        }
     }
 
     /// Whether no retired key can have forged `header`: it is of the newest epoch, or is the very one that began it.
@@ -128,11 +167,28 @@ impl TrustAnchor {
     }
 
     fn check_network(&self, header: &Header) -> Result<(), Rejection> {
-        if header.network == self.id { Ok(()) } else { Err(Rejection::OtherNetwork(header.network)) }
+        if header.network == self.id() { Ok(()) } else { Err(Rejection::OtherNetwork(header.network)) }
     }
 
     pub fn id(&self) -> Hash {
-        self.id
+        self.history.network
+    }
+
+    /// The history of the newest epoch.
+    pub fn history(&self) -> History {
+        self.history
+    }
+
+    /// Sums up the restarts that have ended `epoch` or a later one.
+    pub fn restart_since(&self, epoch: u64) -> Option<Restart> {
+        Restart::among(self.proofs.get(usize::try_from(epoch).ok()?..)?)
+    }
+
+    /// Sums up the restarts that lead from the history with this `name` to the newest. For a name that is not on that way, it sums
+    /// up all restarts.
+    pub fn restart_after(&self, name: Hash) -> Option<Restart> {
+        let began = self.proofs.iter().position(|proof| proof.header.next_committee == name);
+        self.restart_since(began.map_or(0, |epoch| epoch as u64 + 1))
     }
 
     pub fn founding(&self) -> &Genesis {

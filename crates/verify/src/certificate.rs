@@ -5,7 +5,8 @@
 use crate::Rejection;
 use std::sync::Arc;
 use troth_model::{
-    Committee, EpochProof, Genesis, Hash, Header, HeaderDomain, HeaderId, Malformed, PublicKey, Signature, wire::Reader,
+    Committee, EpochProof, Genesis, Hash, Header, HeaderDomain, HeaderId, History, Malformed, PublicKey, Signature,
+    wire::Reader,
 };
 
 /// The committee of one epoch, as the signers of its headers. Servers check each other's signatures with this too, so
@@ -28,17 +29,18 @@ struct Evidence {
     certificate: Vec<u8>,
     signers: Vec<usize>,
     ends_epoch: bool,
+    history: History,
     epoch_proofs: Arc<[EpochProof]>,
 }
 
 impl Validators {
     pub fn first(founding: &Genesis) -> Self {
-        Self::of(founding, 0, founding.committee.clone())
+        Self::of(founding.id().into(), 0, founding.committee.clone())
     }
 
     /// The caller vouches that this is the committee of `epoch`.
-    pub fn of(founding: &Genesis, epoch: u64, committee: Committee) -> Self {
-        Self { epoch, committee, domain: HeaderDomain::new(founding) }
+    pub fn of(history: History, epoch: u64, committee: Committee) -> Self {
+        Self { epoch, committee, domain: HeaderDomain::of(history) }
     }
 
     pub fn committee(&self) -> &Committee {
@@ -94,12 +96,18 @@ impl CertifiedHeader {
         epoch_proofs: Arc<[EpochProof]>,
     ) -> Self {
         let (hash, certificate) = (header.hash(), certificate.to_vec());
-        Self(Arc::new(Evidence { header, hash, certificate, signers, ends_epoch, epoch_proofs }))
+        let history = History::after(header.network, &epoch_proofs).past(&header);
+        Self(Arc::new(Evidence { header, hash, certificate, signers, ends_epoch, history, epoch_proofs }))
     }
 
     /// Whether it is the last header of its epoch.
     pub fn ends_epoch(&self) -> bool {
         self.0.ends_epoch
+    }
+
+    /// A restart header is of the history that it begins.
+    pub fn history(&self) -> History {
+        self.0.history
     }
 
     /// The proofs that lead from the founding to the committee that signed it.

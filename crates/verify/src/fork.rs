@@ -25,7 +25,11 @@ impl Fork {
         Catalogue::BYTES_MAX + Reply::LINEAGE_BYTES_MAX + EpochProof::ALL_BYTES_MAX + (32 << 10);
 
     /// What two headers show by themselves, which is nothing if there are heights between them, unless one ends an epoch.
+    /// Headers of two named histories are no fork, since the restart between them was declared.
     pub fn between(one: &CertifiedHeader, other: &CertifiedHeader) -> Option<Self> {
+        if one.history() != other.history() {
+            return None;
+        }
         let (earlier, later) = if one.header().height <= other.header().height { (one, other) } else { (other, one) };
         let (first, second) = (earlier.header(), later.header());
         // No header of an epoch is above its last, or dated as late.

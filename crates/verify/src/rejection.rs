@@ -1,6 +1,6 @@
 //! Why something was not believed.
 
-use troth_model::{CatalogueError, Hash, Height, Malformed, MessageError, OtherVersion, UnknownRules};
+use troth_model::{CatalogueError, Hash, Height, Malformed, MessageError, OtherVersion, Restart, UnknownRules};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -25,6 +25,12 @@ pub enum Rejection {
     BadEpochProof(u64),
     #[error("the header lies outside its epoch {0}, so its signers had no right to sign it")]
     OutsideEpoch(u64),
+    /// Not a lie. The anchor knows of epochs that the restart gave up, so its signers may be retired ones.
+    #[error("{0}")]
+    Restarted(Restart),
+    /// Not a lie either: the server may have missed that restart.
+    #[error("it is of a history that was given up, since {0}")]
+    Abandoned(Restart),
     #[error("the certificate is for another header")]
     OtherHeader,
     #[error("the certificate has {got} signers, and a quorum is {quorum}")]

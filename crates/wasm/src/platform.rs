@@ -115,6 +115,7 @@ impl Script {
         TrustedState::decode(&bytes, &self.signature_cache).map_err(|error| {
             Error::Home(match error {
                 StateError::Newer(_) => "what this phone has seen is of a newer version; update this program".into(),
+                StateError::Restarted(restart) => return Error::Restarted(restart),
                 StateError::Damaged(rejection) => {
                     format!("what this phone has seen is damaged ({rejection}); clear its storage to forget it")
                 }

@@ -167,6 +167,7 @@ impl From<Error> for Thrown {
             }
             Error::Busy(_) => "busy",
             Error::Refused(_) => "refused",
+            Error::Restarted(_) => "restarted",
             Error::Answer(_) if let Some(reason) = error.violation() => return violation(reason),
             Error::Answer(_) => "invalid",
             Error::UnknownKey { .. } => "unknown-key",

@@ -22,10 +22,12 @@ impl Core {
         sql: &str,
         parameters: Vec<JsValue>,
         after: Option<u64>,
+        history: Option<String>,
         cancelled: Promise,
     ) -> Result<Watch, Thrown> {
         let parameters = values::parameters(sql, parameters)?;
-        match unless(cancelled, self.light_client.watch(sql, &parameters, after.map(Height))).await? {
+        let history = history.map(|name| name.parse()).transpose().map_err(invalid)?;
+        match unless(cancelled, self.light_client.watch_in(history, sql, &parameters, after.map(Height))).await? {
             Ok(subscription) => Ok(Watch { core: self.clone(), subscription }),
             Err(Unsent::Unanswered(error)) => Err(error.into()),
             Err(other) => Err(invalid(other)),
@@ -41,6 +43,10 @@ impl Watch {
 
     pub fn height(&self) -> u64 {
         self.subscription.height().0
+    }
+
+    pub fn history(&self) -> String {
+        self.subscription.history().to_string()
     }
 
     /// Polls at most once. Gives `{height, added, removed}`, or nothing if it is proven that there is no news.

@@ -85,8 +85,12 @@ impl Core {
     }
 
     fn decode(&self, signed: &[u8]) -> Result<SignedTransaction, Thrown> {
-        let signed = SignedTransaction::decode(self.light_client.network(), signed).map_err(invalid)?;
-        if signed.is_signed() { Ok(signed) } else { Err(invalid("this transaction is not signed for this network")) }
+        let signed = SignedTransaction::decode(self.light_client.history(), signed).map_err(invalid)?;
+        if signed.is_signed() {
+            Ok(signed)
+        } else {
+            Err(invalid("this transaction is not signed for this network and its present history"))
+        }
     }
 }
 
@@ -115,10 +119,10 @@ impl Draft {
         let light_client = self.core.for_write_since(began_ms);
         let intent = self.draft.take().close().map_err(invalid)?;
         let transaction = unless(cancelled, light_client.unsigned(self.signer, intent)).await??;
-        let promised =
-            sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(&*transaction.message(light_client.network())))?;
+        let history = light_client.history();
+        let promised = sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(&*transaction.message(history)))?;
         let signature = Uint8Array::new(&Settled::new(Promise::resolve(&promised)).await?).to_vec();
         let signature = Signature(signature.try_into().map_err(|_| invalid("a signature is 64 bytes"))?);
-        Ok(transaction.signed_with(light_client.network(), |_| signature).bytes().into())
+        Ok(transaction.signed_with(history, |_| signature).bytes().into())
     }
 }

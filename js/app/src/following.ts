@@ -31,6 +31,8 @@ export interface Followed {
 export const followed = new Cell<Followed[]>([]);
 
 const prefix = () => `openhand.follows.${trusted.phone.network}.`;
+/** Where the history of a fund's stored height is kept, once a subscription has named it. */
+const historyKey = (fund: bigint) => `${prefix()}${fund}.history`;
 const announce = () => followed.set(followed.value);
 
 export function startFollowing() {
@@ -46,11 +48,13 @@ export function follow(fund: bigint, seen: bigint) {
       `this phone can follow ${FUNDS_MAX} funds, and follows funds ${followed.value.map(({ fund }) => fund).join(", ")}`,
     );
   }
+  localStorage.removeItem(historyKey(fund));
   localStorage.setItem(prefix() + fund, `${seen}`);
   load();
 }
 
 export function unfollow(fund: bigint) {
+  localStorage.removeItem(historyKey(fund));
   localStorage.removeItem(prefix() + fund);
   load();
 }
@@ -92,7 +96,9 @@ async function listen(one: Followed) {
   const timer = setInterval(noteProgress, TICK_MS);
   try {
     const statement = sql`SELECT * FROM entries WHERE ${ofFund(one.fund)}`;
-    changes = await trusted.phone.watch<Entry>(statement, { after: one.height, signal });
+    const history = localStorage.getItem(historyKey(one.fund)) ?? undefined;
+    changes = await trusted.phone.watch<Entry>(statement, { after: one.height, history, signal });
+    if (changes.history !== trusted.phone.network) localStorage.setItem(historyKey(one.fund), changes.history);
     for await (const change of changes) {
       addNews(one, change);
       noteProgress();

@@ -44,6 +44,10 @@ export function trouble(error: unknown): string {
   }
   if (error instanceof TrothError && error.kind === "refused") return "No server gave an answer that held up.";
   if (error instanceof TrothError && error.kind === "busy") return "The servers are too busy to answer.";
+  if (error instanceof TrothError && error.kind === "restarted") {
+    const restart = error.message.slice(0, error.message.indexOf(", and later writes"));
+    return `This ledger was restored from a backup: ${restart}. Later entries are missing. To follow it, get the new network file from the charities.`;
+  }
   // Chromium gives this error no message.
   if (error instanceof Error && error.name === "QuotaExceededError") {
     return "This phone's storage is full. Free some space, and try again.";

@@ -140,17 +140,21 @@ export class LocalEngine {
     handle: number,
     { text, parameters }: ReturnType<typeof Sql.spell>,
     after: bigint | undefined,
+    history: string | undefined,
     cancelled: Promise<void>,
-  ): Promise<{ columns: Column[]; height: bigint }> {
+  ): Promise<{ columns: Column[]; height: bigint; history: string }> {
     if (after !== undefined && (typeof after !== "bigint" || BigInt.asUintN(63, after) !== after)) {
       throw { kind: "invalid", message: "`after` must be a height, as a bigint" };
     }
+    if (history !== undefined && typeof history !== "string") {
+      throw { kind: "invalid", message: "`history` must be the name of a history, as a string" };
+    }
     await this.#loadWrites(cancelled);
-    const watch = await this.#core.watch(text, parameters, after, cancelled);
+    const watch = await this.#core.watch(text, parameters, after, history, cancelled);
     const columns = watch.columns();
     checkDistinct(columns);
     this.#watches.set(handle, watch);
-    return { columns, height: watch.height() };
+    return { columns, height: watch.height(), history: watch.history() };
   }
 
   async poll(handle: number, cancelled: Promise<void>): Promise<Polled> {

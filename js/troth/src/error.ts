@@ -23,6 +23,8 @@ export type ErrorKind =
   | "rejected"
   /** The servers signed two histories. The phone accepts nothing more. */
   | "fork"
+  /** The network has begun a new history. The phone follows once it is given a `network.json` that proves that. */
+  | "restarted"
   /** It is proven that no member has the key that signed. */
   | "unknown-key"
   /** It is proven that the key's member has used up its storage quota. The message says when there will be room. */

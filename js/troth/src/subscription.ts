@@ -7,6 +7,8 @@ import type { Cancellable, Column } from "./types.js";
 export interface WatchOptions extends Cancellable {
   /** Begin with the changes above this height, and not with those from now on. */
   after?: bigint;
+  /** The history that `after` is of. A stored height needs it once the network has restarted. */
+  history?: string;
 }
 
 /** What one block did to a query's rows. A row that it changed is in both lists. */
@@ -21,6 +23,8 @@ export interface Subscription<Row> extends AsyncIterableIterator<RowChange<Row>>
   readonly columns: Column[];
   /** Every change up to this height has been handed over, and none above it. Watch `after` it to resume. */
   readonly height: bigint;
+  /** The name of the history that its heights are of. Keep it with `height`, and give both to resume. */
+  readonly history: string;
 }
 
 /** Nothing runs between calls of `next`, so a subscription needs no closing. This frees its memory in the core. */
@@ -29,10 +33,10 @@ const dropped = new FinalizationRegistry<[Engine, number]>(([engine, handle]) =>
 export async function subscribe<Row>(
   engine: Engine,
   statement: Sql,
-  { after, signal }: WatchOptions,
+  { after, history, signal }: WatchOptions,
 ): Promise<Subscription<Row>> {
   const [handle, spelt] = [newHandle(), Sql.spell(statement)];
-  const started = await callUnless(signal, (cancelled) => engine.watch(handle, spelt, after, cancelled));
+  const started = await callUnless(signal, (cancelled) => engine.watch(handle, spelt, after, history, cancelled));
   const names = started.columns.map((column) => column.name);
   let { height } = started;
   let turn: Promise<unknown> = Promise.resolve();
@@ -50,6 +54,7 @@ export async function subscribe<Row>(
   dropped.register(nextChange, [engine, handle]);
   const subscription: Subscription<Row> = {
     columns: started.columns,
+    history: started.history,
     get height() {
       return height;
     },

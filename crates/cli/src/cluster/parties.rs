@@ -131,7 +131,7 @@ fn use_up_key_file(path: &Path, network: &Network) -> io::Result<bool> {
 fn join_running(dir: &Path, key_file: &Path, address: &str, network: &Path) -> Result<()> {
     let (key, secure) = (files::key(key_file)?, address.strip_prefix("https://"));
     let (public, addresses) = (key.public(), addresses(secure.unwrap_or(address))?);
-    let network = super::export::updated(network, false)?;
+    let network = super::export::updated(network, false, None)?;
     // A halted network may answer no query, and a candidate can be prepared even so.
     let is_members_key = is_members_key(&network, public).unwrap_or_else(|error| {
         show::complain(

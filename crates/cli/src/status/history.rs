@@ -1,4 +1,5 @@
-//! Tells a copy of a network from the original. They have the same keys, so only a header that a client has seen can do that.
+//! Tells which history the servers are in. A restart proves its own. A copy of a network has the same name as the original, so
+//! only a header that a client has seen can tell those two apart.
 
 use anyhow::{Context, Result, ensure};
 use std::{
@@ -8,13 +9,31 @@ use std::{
 };
 use tempfile::TempDir;
 use troth_client::{Error, Fault, LightClient, Limits, ServerStatus, Servers, SignatureCache, TrustedState};
-use troth_model::{Height, Network};
+use troth_model::{Height, History, Network, Restart};
 
 const QUERY_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// The restart that began the servers' history, if one did.
+pub async fn last_restart(servers: &Servers, is_halted: bool) -> Option<Restart> {
+    let trust = servers.signature_cache().trust();
+    // Only a query shows that the file proves epochs of a history that was given up.
+    if trust.epoch() > 0
+        && !is_halted
+        && let Err(Error::Restarted(restart)) = LightClient::new(servers, limits()).header(Height(0)).await
+    {
+        return Some(restart);
+    }
+    trust.restart_since(trust.proofs().iter().rposition(|proof| proof.header.is_restart())? as u64)
+}
+
+fn limits() -> Limits {
+    Limits { timeout: QUERY_TIME_MAX, learns_addresses: false, ..Limits::default() }
+}
 
 pub struct Seen {
     home: PathBuf,
     height: Height,
+    history: Option<History>,
     /// A home that has met a fork refuses both histories, so the query uses a copy.
     copy: TempDir,
 }
@@ -26,17 +45,22 @@ impl Seen {
         let bytes = fs::read(home.join(&name)).with_context(unusable)?;
         let state = TrustedState::decode(&bytes, &SignatureCache::new(network)?).ok().with_context(unusable)?;
         fs::write(copy.path().join(name), bytes)?;
-        Ok(Self { home: home.into(), height: state.floor(), copy })
+        Ok(Self { home: home.into(), height: state.floor(), history: state.history(), copy })
     }
 
     /// Fails if a running chain lacks that header. The `statuses` must be from after it was read.
     pub async fn check(self, servers: &Servers, statuses: &[Result<ServerStatus, Fault>]) -> Result<()> {
-        let limits = Limits { timeout: QUERY_TIME_MAX, learns_addresses: false, ..Limits::default() };
+        // `servers` have followed every restart, and would have the home do the same.
+        if let Some(restart) = self.history.and_then(|seen| servers.signature_cache().trust().restart_after(seen.name))
+        {
+            return Err(Error::Restarted(restart).into());
+        }
+        let answer = LightClient::new(servers, limits()).with_home(self.copy.path())?.header(Height(0)).await;
+        if let Err(restarted @ Error::Restarted(_)) = answer {
+            return Err(restarted.into());
+        }
         let is_other = statuses.iter().flatten().all(|status| status.height < Some(self.height))
-            || matches!(
-                LightClient::new(servers, limits).with_home(self.copy.path())?.header(Height(0)).await,
-                Err(Error::Fork(_))
-            );
+            || matches!(answer, Err(Error::Fork(_)));
         ensure!(
             !is_other,
             "these servers lack the block {} that the client in {} has seen. They are a copy of the network, or it has \

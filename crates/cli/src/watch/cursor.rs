@@ -2,6 +2,7 @@
 //!
 //! The file holds only a height, which other programs may read. That means nothing on another network, or after a restart
 //! from a backup. So a second file beside it names a header from that height or later, which the chain must still hold.
+//! On a network that has restarted, it names the history too.
 
 use anyhow::{Context, Result};
 use std::{
@@ -9,7 +10,7 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
 };
-use troth_model::{Header, Height};
+use troth_model::{Hash, Header, Height, History};
 
 pub struct Cursor<'a>(pub &'a Path);
 
@@ -19,19 +20,27 @@ impl Cursor<'_> {
         read(self.0)?.map(parse).transpose().with_context(|| format!("{} does not hold a height", self.0.display()))
     }
 
-    /// The header's height and hash. It is `None` for a cursor that an earlier release or a person has written.
-    pub fn header(&self) -> Result<Option<(Height, String)>> {
+    /// The header's height and hash, and its history unless that is the first. It is `None` for a cursor that an earlier release or a person has written.
+    pub fn header(&self) -> Result<Option<(Height, String, Option<Hash>)>> {
         let path = self.header_path();
         let (Some(_), Some(text)) = (self.height()?, read(&path)?) else { return Ok(None) };
-        let parse = |(height, hash): (&str, &str)| Some((Height(height.parse().ok()?), hash.into()));
-        let header = text.trim().split_once(' ').and_then(parse);
+        let parse = || {
+            let mut words = text.split_whitespace();
+            Some((
+                Height(words.next()?.parse().ok()?),
+                words.next()?.into(),
+                words.next().map(str::parse).transpose().ok()?,
+            ))
+        };
+        let header = parse();
         header.map(Some).with_context(|| format!("{} does not name a header", path.display()))
     }
 
     /// The header goes first, since a later one also vouches for the old height.
-    pub fn store(&self, height: Height, newest: Option<Header>) -> Result<()> {
+    pub fn store(&self, height: Height, newest: Option<Header>, history: History) -> Result<()> {
         if let Some(header) = newest {
-            write(&self.header_path(), &format!("{} {}\n", header.height, header.hash()))?;
+            let history = history.later_name().map_or_else(String::new, |name| format!(" {name}"));
+            write(&self.header_path(), &format!("{} {}{history}\n", header.height, header.hash()))?;
         }
         write(self.0, &format!("{height}\n"))
     }

@@ -6,7 +6,8 @@ use crate::{
 };
 use std::time::Duration;
 use troth_model::{
-    Datum, Ending, Hash, Height, PublicKey, SecretKey, SignedTransaction, Timestamp, Transaction, TransactionId,
+    Datum, Ending, Hash, Height, History, PublicKey, SecretKey, SignedTransaction, Timestamp, Transaction,
+    TransactionId,
 };
 use troth_sql::{Command, WritePlan};
 
@@ -41,7 +42,7 @@ impl<D: Platform> LightClientOn<D> {
 
     /// The expiry counts from [`Self::time`]. By a fast wall clock it could let a liar keep the write for a day.
     pub async fn sign(&self, key: &SecretKey, intent: impl Into<TransactionBody>) -> Result<SignedTransaction, Unsent> {
-        Ok(self.unsigned(key.public(), intent).await?.sign(self.network(), key))
+        Ok(self.unsigned(key.public(), intent).await?.sign(self.history(), key))
     }
 
     /// The same, for a key that is held elsewhere.
@@ -91,6 +92,16 @@ impl<D: Platform> LightClientOn<D> {
 
     pub fn network(&self) -> Hash {
         self.client().signature_cache.trust().id()
+    }
+
+    /// The history in which this client signs transactions and counts heights.
+    pub fn history(&self) -> History {
+        self.client().history()
+    }
+
+    /// Whether it has seen a header of a history that the network has left, and so accepts no more.
+    pub fn is_left_behind(&self) -> bool {
+        self.client().restart().is_some()
     }
 
     fn salt(&self) -> [u8; 16] {

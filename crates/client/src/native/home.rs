@@ -82,6 +82,7 @@ impl Home {
                         "{file} was written by a newer version of Troth (home format {version}), and has been left as it \
                          is; update this program, or use another home"
                     ),
+                    StateError::Restarted(restart) => return Error::Restarted(restart),
                     StateError::Damaged(troth_verify::Rejection::UnknownRules(rules)) => rules.to_string(),
                     StateError::Damaged(rejection) => format!("{file} is damaged ({rejection}); delete it to forget what this client has seen"),
                 })

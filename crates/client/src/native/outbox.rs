@@ -8,7 +8,7 @@ use std::{
     io::{self, Read, Write},
     path::{Path, PathBuf},
 };
-use troth_model::{Hash, SignedTransaction, TransactionId};
+use troth_model::{Hash, History, SignedTransaction, TransactionId};
 
 #[derive(Debug)]
 pub(super) struct Outbox {
@@ -38,11 +38,11 @@ impl Outbox {
         File::open(&self.dir)?.sync_all()
     }
 
-    /// `None` also if the file is torn or damaged. The id alone still settles it.
-    pub fn get(&self, id: TransactionId) -> Option<SignedTransaction> {
+    /// `None` also if the file is torn or damaged, or was signed for another history. The id alone still settles it.
+    pub fn get(&self, id: TransactionId, history: History) -> Option<SignedTransaction> {
         let (file, mut bytes) = (File::open(self.path(id)).ok()?, Vec::new());
         file.take(SignedTransaction::BYTES_MAX as u64).read_to_end(&mut bytes).ok()?;
-        SignedTransaction::decode(self.network, &bytes).ok().filter(|kept| kept.id() == id && kept.is_signed())
+        SignedTransaction::decode(history, &bytes).ok().filter(|kept| kept.id() == id && kept.is_signed())
     }
 
     /// In the order of their expiries.

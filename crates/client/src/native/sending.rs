@@ -62,7 +62,7 @@ impl LightClient {
     }
 
     fn kept(&self, id: TransactionId) -> Option<SignedTransaction> {
-        self.platform.home.as_ref()?.outbox.get(id)
+        self.platform.home.as_ref()?.outbox.get(id, self.history())
     }
 
     pub fn forget(&self, id: TransactionId) {

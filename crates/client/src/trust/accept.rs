@@ -4,7 +4,7 @@
 use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};
 use std::{sync::Arc, time::Duration};
-use troth_model::{Catalogue, EpochProof, Freshness, Height, Moment, Query, Reply, Request, TimeReading};
+use troth_model::{Catalogue, EpochProof, Freshness, Height, Moment, Query, Reply, Request, Restart, TimeReading};
 use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
 const DETOUR: Duration = Duration::from_millis(100);
@@ -88,7 +88,8 @@ impl Client {
         let (floor, left_at) = (self.memory.floor(), self.memory.newest.clone());
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
         let (epoch, query) = (self.signature_cache.trust().epoch(), question.query());
-        let request = Request { epoch, floor, catching_up, freshness, catalogue, query, page_halvings: 0 };
+        let history = self.signature_cache.trust().history().later_name();
+        let request = Request { epoch, floor, catching_up, freshness, catalogue, query, history, page_halvings: 0 };
         let floor = unlinked.map_or(floor, |height| height.max(floor));
         let wakings = self.clock.wakings;
         let catalogue = self.memory.catalogue.clone();
@@ -171,6 +172,7 @@ impl Client {
         // Only now, or a liar could hand out the newest header with a bad proof, and so shut out every honest
         // server that is one block behind.
         if !is_overtaken {
+            self.first_seen.get_or_insert((header.history(), height));
             (self.memory.newest, self.memory.catalogue) = ((!self.limits.undated).then_some(header), catalogue.clone());
         }
         self.clock.fix = fix;
@@ -192,10 +194,24 @@ impl Client {
         let proofs = EpochProof::decode_all(epochs).map_err(Rejection::from)?;
         let (followed, trust) = (self.signature_cache.follow(&proofs), self.signature_cache.trust());
         self.memory.epoch = trust.epoch();
-        let mut believed = trust.rival(&proofs, epoch)?.into_iter().chain(self.memory.newest.clone());
-        self.memory.fork =
-            self.memory.fork.take().or_else(|| believed.find_map(|one| Fork::at_epoch_end(&one, &trust)));
-        if self.memory.fork.is_some() { Err(Fault::Forked) } else { Ok(followed?) }
+        let rival = trust.rival(&proofs, epoch)?;
+        let mut believed = rival.iter().chain(&self.memory.newest);
+        self.memory.fork = self.memory.fork.take().or_else(|| believed.find_map(|one| Fork::at_epoch_end(one, &trust)));
+        // It has met two histories, and retired keys may have made up either. Holding a header of the other one stops it.
+        if rival.as_ref().is_some_and(|rival| rival.history() != trust.history()) {
+            self.memory.newest = rival;
+        }
+        if self.memory.fork.is_some() || self.restart().is_some() { Err(Fault::Forked) } else { Ok(followed?) }
+    }
+
+    /// The restart that stops this client, because it holds a header of another history than its proofs lead to.
+    pub(crate) fn restart(&self) -> Option<Restart> {
+        let seen = self.memory.newest.as_ref()?;
+        let trust = self.signature_cache.trust();
+        if seen.history() == trust.history() {
+            return None;
+        }
+        trust.restart_since(seen.header().epoch).or_else(|| Restart::by(seen.header()))
     }
 
     /// Refuses a header of an epoch that has ended, since its keys may have leaked since.
@@ -205,6 +221,12 @@ impl Client {
             return Err(Fault::ManyEpochs);
         }
         let header = self.signature_cache.certify(reply.header.clone(), reply.certificate)?;
+        // A restart header counts only with its proof, and a request that was made in an earlier history must be made again.
+        if header.history() != trust.history() && trust.is_current(&reply.header) {
+            return Err(Fault::Forked);
+        } else if terms.left_at.as_ref().is_some_and(|left_at| left_at.history() != trust.history()) {
+            return Err(Fault::Overtaken);
+        }
         match trust.proofs().last().filter(|_| !trust.is_current(&reply.header)) {
             None => Ok(header),
             Some(_) if reply.header.epoch >= terms.epoch && reply.header.height >= terms.floor => Err(Fault::Overtaken),

@@ -6,7 +6,7 @@ use crate::{
     trust::{addresses::Dialling, clock::Clock, cross_checks::CrossChecks},
 };
 use std::{sync::Arc, time::Duration};
-use troth_model::{Timestamp, Transaction};
+use troth_model::{Height, History, Timestamp, Transaction};
 use troth_verify::AnswerBudget;
 
 /// The usual life of a transaction ends this long before the timeout, which leaves time to prove that it expired.
@@ -21,6 +21,8 @@ const WAIT_MAX: Duration = Duration::from_secs(1 << 32);
 pub struct Client {
     pub(crate) signature_cache: Arc<SignatureCache>,
     pub(crate) memory: TrustedState,
+    /// The first header that it accepted in this run. The heights from there to its floor are known to be of that history.
+    pub(crate) first_seen: Option<(History, Height)>,
     pub(crate) clock: Clock,
     pub(crate) limits: Limits,
     pub(crate) selector: ServerSelector,
@@ -123,11 +125,17 @@ impl Client {
             memory: TrustedState::blank(&signature_cache),
             cross_checks: signature_cache.cross_checks.clone(),
             signature_cache,
+            first_seen: None,
             clock,
             limits,
             selector,
             dialling: Dialling::default(),
         }
+    }
+
+    /// The history of its newest header, or else the newest that it knows of.
+    pub fn history(&self) -> History {
+        self.memory.history().unwrap_or_else(|| self.signature_cache.trust().history())
     }
 
     pub fn memory(&self) -> &TrustedState {
@@ -141,6 +149,11 @@ impl Client {
         self.memory.epoch = self.memory.epoch.max(stored.epoch);
         self.memory.addresses.merge(stored.addresses);
         let Some(newest) = stored.newest else { return };
+        // The home says which history its clients are in, since any of them may have been told to follow a restart.
+        if self.memory.newest.as_ref().is_some_and(|own| own.history() != newest.history()) {
+            self.memory.newest = None;
+            self.memory.catalogue = self.signature_cache.catalogue().clone();
+        }
         if !self.finds_fork(&newest) && newest.header().height >= self.memory.floor() {
             self.memory.newest = Some(newest);
             // The first catalogue also stands in for a stored one that could not be checked.

@@ -54,7 +54,7 @@ impl SignatureCache {
         loop {
             let known = self.trust();
             if proofs.iter().all(|proof| proof.header.epoch < known.epoch()) {
-                return Ok(());
+                return known.check_history(proofs);
             }
             // Outside the lock, so that a liar's proofs hold up no other request.
             let followed = known.follow(proofs)?;

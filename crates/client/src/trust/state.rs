@@ -7,8 +7,8 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
-use troth_model::{Catalogue, EpochProof, Hash, Header, Height, Malformed, wire};
-use troth_verify::{CertifiedHeader, Fork, Rejection};
+use troth_model::{Catalogue, EpochProof, Hash, Header, Height, History, Malformed, Restart, wire};
+use troth_verify::{CertifiedHeader, Fork, Rejection, TrustAnchor};
 
 /// Store this whenever it changes, and before handing over the answer that changed it. Otherwise a crash would let a
 /// server show this client an older state than it has already seen.
@@ -42,6 +42,8 @@ type Signed = (Header, Vec<u8>);
 pub enum StateError {
     /// It is in this version, which is above [`TrustedState::VERSION`].
     Newer(u8),
+    /// It is in the history that this restart began, and `network.json` proves epochs of one that was given up.
+    Restarted(Restart),
     Damaged(Rejection),
 }
 
@@ -62,6 +64,11 @@ impl TrustedState {
     /// No answer from below this height is accepted.
     pub fn floor(&self) -> Height {
         self.newest.as_ref().map_or(Height(0), |newest| newest.header().height)
+    }
+
+    /// That of its newest header.
+    pub fn history(&self) -> Option<History> {
+        self.newest.as_ref().map(CertifiedHeader::history)
     }
 
     pub(crate) fn newest_header(&self) -> Option<Header> {
@@ -101,7 +108,12 @@ impl TrustedState {
     /// Headers are certified again, which refuses those that are damaged or of another network.
     pub fn decode(bytes: &[u8], signature_cache: &SignatureCache) -> Result<Self, StateError> {
         match *bytes {
-            [1..=Self::VERSION, ..] => Self::decode_known(bytes, signature_cache).map_err(StateError::Damaged),
+            [1..=Self::VERSION, ..] => {
+                Self::decode_known(bytes, signature_cache).map_err(|rejection| match rejection {
+                    Rejection::Restarted(restart) => StateError::Restarted(restart),
+                    damage => StateError::Damaged(damage),
+                })
+            }
             [version @ 1..=Self::VERSION_MAX, ..] => Err(StateError::Newer(version)),
             _ => Err(StateError::Damaged(Malformed("record of what was seen: it is in no known version").into())),
         }
@@ -124,12 +136,20 @@ impl TrustedState {
         let catalogue_hash: Option<Hash> = (stored.version >= 3).then(|| reader.get(what)).transpose()?;
         let turn = (!reader.0.is_empty()).then(|| wire::decode::<Turn>(reader.0, Self::BYTES_MAX, what)).transpose()?;
 
+        if is_left_behind(signature_cache.listed(), &proofs, stored.newest.as_ref().map(|(header, _)| header))? {
+            return Ok(Self::blank(signature_cache));
+        }
         // A newer network.json may contradict the home. That is a fork and not damage, and `Client::recall` will find it.
         let (followed, trust) = (signature_cache.follow(&proofs), signature_cache.trust());
         let certify = |(header, certificate): Signed| match signature_cache.certify(header.clone(), &certificate) {
-            Err(Rejection::OutsideEpoch(epoch)) => trust.as_of(epoch).certify(header, &certificate),
+            Err(Rejection::OutsideEpoch(_) | Rejection::Abandoned(_)) => {
+                trust.as_of(header.epoch).certify(header, &certificate)
+            }
             certified => certified,
         };
+        if let Err(Rejection::Restarted(restart) | Rejection::Abandoned(restart)) = followed {
+            return Err(Rejection::Restarted(restart));
+        }
         let newest = match trust.rival(&proofs, 0)? {
             Some(rival) => Some(rival),
             None => followed.and_then(|()| stored.newest.map(certify).transpose())?,
@@ -155,6 +175,20 @@ impl TrustedState {
         let newest = self.newest.as_ref().map(CertifiedHeader::hash);
         (newest, self.catalogue.hash(), self.fork.is_some(), self.epoch, &self.addresses, self.turns.turn)
     }
+}
+
+/// Whether the `listed` anchor, which is that of `network.json`, proves a restart that a home with these `proofs` and this `newest`
+/// header has not followed. Giving a client such a file is how it is told to, so what it has seen no longer binds it.
+fn is_left_behind(listed: &TrustAnchor, proofs: &[EpochProof], newest: Option<&Header>) -> Result<bool, Rejection> {
+    let mut ends = listed.proofs().iter().map(|proof| &proof.header);
+    let Some(restart) = ends.rfind(|header| header.is_restart()) else { return Ok(false) };
+    let has_proof = proofs.iter().any(|proof| proof.header == *restart);
+    if has_proof && newest.is_none_or(|newest| newest.epoch > restart.epoch || newest == restart) {
+        return Ok(false);
+    }
+    // Damage must not pass for another history.
+    listed.as_of(0).follow(proofs)?;
+    Ok(!matches!(listed.follow(proofs), Err(Rejection::Restarted(_))))
 }
 
 impl PartialEq for TrustedState {

@@ -12,8 +12,7 @@ impl Client {
         time: Timestamp,
         salt: [u8; 16],
     ) -> Result<SignedTransaction, TooLarge> {
-        Ok(Self::unsigned(key.public(), intent, time.after(self.limits.life()), salt)?
-            .sign(self.signature_cache.trust().id(), key))
+        Ok(Self::unsigned(key.public(), intent, time.after(self.limits.life()), salt)?.sign(self.history(), key))
     }
 
     pub(crate) fn unsigned(

@@ -17,6 +17,8 @@ pub enum Transition<'a> {
     Found(&'a Committee),
     /// The closing block ends epoch 0 of a network of rules 1. The founding committee goes on under rules 2.
     Close(&'a Committee),
+    /// A naming block ends its epoch. The same committee goes on under the same rules.
+    Name,
     /// The first block of a later epoch stores this certificate of its parent's header, and brings in the epoch's rules.
     Open(&'a [u8]),
 }
@@ -50,7 +52,7 @@ impl Transition<'_> {
     pub(super) fn evolve(self, parent: &State, parent_header: &Header) -> Result<Option<State>, StoreError> {
         let old = parent.catalogue();
         let new = match self {
-            Self::Found(_) => None,
+            Self::Found(_) | Self::Name => None,
             Self::Close(_) => Some(old.upgraded().ok_or(Malformed("closing block: there is nothing to upgrade"))?),
             Self::Open(_) => {
                 let config =
@@ -68,6 +70,7 @@ impl Transition<'_> {
         let applied = match self {
             Self::Found(committee) => found(tables, ids, tables.schema().catalogue.rules(), committee).map(drop),
             Self::Close(committee) => close(tables, ids, committee),
+            Self::Name => restart(tables, ids),
             Self::Open(certificate) => open(tables, ids, parent_header, certificate),
         };
         match applied {
@@ -91,6 +94,11 @@ fn close(tables: &mut Tables, ids: EpochTables, committee: &Committee) -> Result
     members::add_founders(tables)?;
     let first = found(tables, ids, Rules::V1, committee)?;
     end(tables, ids, EpochConfig { rules: Rules::V2.version, number: 1, ..first })
+}
+
+fn restart(tables: &mut Tables, ids: EpochTables) -> Result<(), Failure> {
+    let (config, _) = current(tables, ids)?.ok_or(Malformed("naming block"))?;
+    end(tables, ids, EpochConfig { number: config.number + 1, ..config })
 }
 
 fn open(tables: &mut Tables, ids: EpochTables, parent_header: &Header, certificate: &[u8]) -> Result<(), Failure> {

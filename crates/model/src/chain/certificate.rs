@@ -5,7 +5,7 @@
 //! certificate = HeaderId, one bit for each server (lowest first), their signatures
 //! ```
 
-use crate::{Genesis, Hash, Height, Signature, Timestamp, wire};
+use crate::{Genesis, Hash, Height, History, Signature, Timestamp, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ pub struct HeaderId {
     pub hash: Hash,
 }
 
-/// What precedes a [`HeaderId`] when it is signed, so that no vote of consensus, and no other network's signature, counts.
+/// What precedes a [`HeaderId`] when it is signed, so that no vote of consensus, and no signature of another network or history, counts.
 #[derive(Clone, Debug)]
 pub struct HeaderDomain(Vec<u8>);
 
@@ -38,9 +38,14 @@ impl HeaderId {
 }
 
 impl HeaderDomain {
+    /// For a network's first history.
     pub fn new(founding: &Genesis) -> Self {
+        Self::of(founding.id().into())
+    }
+
+    pub fn of(history: History) -> Self {
         let mut prefix = Vec::new();
-        wire::put_bytes(&mut prefix, &[&founding.namespace(), b"_HEADER".as_slice()].concat());
+        wire::put_bytes(&mut prefix, &[&history.namespace(), b"_HEADER".as_slice()].concat());
         Self(prefix)
     }
 

@@ -59,7 +59,10 @@ impl EpochProof {
     }
 
     /// Whether the header names `next` as the epoch after its own. It says nothing of the certificate.
+    ///
+    /// A restart header names no configuration, so the caller must check that `next` keeps the committee and the rules.
     pub fn is_consistent(&self) -> bool {
-        self.header.epoch.checked_add(1) == Some(self.next.number) && self.header.next_committee == self.next.hash()
+        self.header.epoch.checked_add(1) == Some(self.next.number)
+            && (self.header.next_committee == self.next.hash() || self.header.is_restart())
     }
 }

@@ -3,7 +3,7 @@
 //! It sends a [`Nonce`]. The server gathers nonces under one Merkle root, and voters sign that root together with what
 //! their clocks say. None of them could have signed before the nonce was drawn.
 
-use crate::{Committee, Domain, Genesis, Hash, Signature, Timestamp, Tree, digest, wire};
+use crate::{Committee, Domain, Genesis, Hash, History, Signature, Timestamp, Tree, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
 
@@ -61,7 +61,7 @@ pub struct Coverage {
     pub until: Timestamp,
 }
 
-/// What precedes all that a stamp signs. No vote and no other network's stamp starts the same way.
+/// What precedes all that a stamp signs. No vote and no stamp of another network or history starts the same way.
 #[derive(Clone, Debug)]
 pub struct StampDomain(Vec<u8>);
 
@@ -162,15 +162,15 @@ impl TimeReading {
 impl StampDomain {
     /// For epoch 0.
     pub fn new(founding: &Genesis) -> Self {
-        Self::of_epoch(founding, 0)
+        Self::of_epoch(founding.id().into(), 0)
     }
 
     /// A stamp counts only in the epoch in which it was made. So a validator that stays on cannot date the last headers of
     /// the old epoch for a client that has not heard of the change. The domain of epoch 0 has no number.
-    pub fn of_epoch(founding: &Genesis, epoch: u64) -> Self {
+    pub fn of_epoch(history: History, epoch: u64) -> Self {
         let epoch = if epoch == 0 { Vec::new() } else { epoch.to_le_bytes().into() };
         let mut prefix = Vec::new();
-        wire::put_bytes(&mut prefix, &[&founding.namespace(), b"_TIME".as_slice(), &epoch].concat());
+        wire::put_bytes(&mut prefix, &[&history.namespace(), b"_TIME".as_slice(), &epoch].concat());
         Self(prefix)
     }
 

@@ -1,8 +1,8 @@
 //! What a quorum signs.
 
 use crate::{
-    Condition, Domain, Hash, HeaderId, Height, Moment, Order, Query, Rows, Scan, Timestamp, digest, system::headers,
-    wire,
+    Condition, Domain, Hash, HeaderId, Height, History, Moment, Order, Query, Rows, Scan, Timestamp, digest,
+    system::headers, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -26,6 +26,7 @@ pub struct Header {
     /// The root of the state after the block.
     pub state: Hash,
     /// The hash of an [`crate::EpochConfig`]: the next epoch's if this header is the last of its own, and otherwise its own.
+    /// An epoch that began with a restart has the name of its [`History`] in place of that hash.
     pub next_committee: Hash,
 }
 
@@ -36,6 +37,11 @@ impl Header {
 
     pub fn id(&self) -> HeaderId {
         HeaderId { epoch: self.epoch, height: self.height, time: self.time, hash: self.hash() }
+    }
+
+    /// Whether it ends its epoch by beginning a new history.
+    pub fn is_restart(&self) -> bool {
+        self.next_committee == History::name_from(self.block)
     }
 
     /// Looks up the header at `height`, which every later state holds.

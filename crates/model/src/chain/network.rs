@@ -1,6 +1,6 @@
 //! How a network began, and so all that a client must take on trust.
 
-use crate::{Domain, Hash, Header, Height, PublicKey, Timestamp, digest, wire};
+use crate::{Domain, Hash, Header, Height, History, PublicKey, Timestamp, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ impl Genesis {
 
     /// What the engine puts before all that it signs, so that no vote counts on another network.
     pub fn namespace(&self) -> Vec<u8> {
-        [b"troth/".as_slice(), &self.id().0].concat()
+        History::from(self.id()).namespace()
     }
 
     /// The header at height 0, which no block has made.

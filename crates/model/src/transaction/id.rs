@@ -1,6 +1,6 @@
 //! The name of a transaction.
 
-use crate::{Domain, Hash, Malformed, Timestamp, digest, wire};
+use crate::{Domain, Hash, History, Malformed, Timestamp, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::fmt;
 
@@ -33,9 +33,16 @@ impl TransactionId {
         id.ok_or(Malformed("transaction id: it is mistyped, or belongs to another network"))
     }
 
-    /// What the signer signs.
+    /// What the signer signs in a network's first history.
     pub fn message(&self) -> Vec<u8> {
         [b"troth transaction ".as_slice(), &self.hash.0].concat()
+    }
+
+    /// What the signer signs in `history`.
+    pub fn message_in(&self, history: History) -> Vec<u8> {
+        let mut message = self.message();
+        message.extend(history.later_name().iter().flat_map(|name| name.0));
+        message
     }
 }
 

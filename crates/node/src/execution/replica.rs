@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 use troth_database::{Database, Executed, State, Transition};
-use troth_model::{Committee, EpochConfig, Genesis, Header, Height, Rules, TransactionId};
+use troth_model::{Committee, EpochConfig, Genesis, Header, Height, History, Rules, TransactionId};
 
 use crate::{
     Error,
@@ -64,6 +64,10 @@ impl Replica {
         let executed =
             self.database.execute_with(transition, &self.state, parent, time, transactions, &head.allowance)?;
         EXECUTION_SECONDS.observe(began.elapsed().as_secs_f64());
+        let next_committee = match head.boundary {
+            Some(Boundary::Naming) => History::name_from(head.hash()),
+            _ => executed.next_epoch.as_ref().map_or(parent.next_committee, EpochConfig::hash),
+        };
         self.header = Header {
             network: parent.network,
             epoch: head.epoch,
@@ -74,7 +78,7 @@ impl Replica {
             parent: parent.hash(),
             block: head.hash(),
             state: executed.state.root(),
-            next_committee: executed.next_epoch.as_ref().map_or(parent.next_committee, EpochConfig::hash),
+            next_committee,
         };
         self.next_epoch.clone_from(&executed.next_epoch);
         self.state = executed.state.clone();
@@ -93,6 +97,7 @@ impl Replica {
                 (Head::after(parent).hash(), Some(Transition::Open(certificate)))
             }
             (None, Some(Boundary::Closing)) => (parent.block, Some(Transition::Close(&self.founders))),
+            (None, Some(Boundary::Naming)) => (parent.block, Some(Transition::Name)),
             (None, None) => (parent.block, (parent.height == Height(0)).then_some(Transition::Found(&self.founders))),
             (Some(_), _) | (None, Some(Boundary::Opening(_))) => return Err(Error::Mismatched(parent.height)),
         };

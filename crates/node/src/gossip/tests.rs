@@ -30,7 +30,8 @@ fn heard_of(lies: Vec<Vec<u8>>) -> usize {
     let lies = lies.into_iter().map(|lie| (liar.clone(), lie));
     let peers = Waiting(lies.chain([(honest.clone(), message(&vec![large(0); 3]))]).collect());
     let (checker, mut heard) = mpsc::unbounded_channel();
-    deterministic::Runner::default().start(|clock| Unchecked::default().hear(clock, Hash::default(), peers, checker));
+    deterministic::Runner::default()
+        .start(|clock| Unchecked::default().hear(clock, Hash::default().into(), peers, checker));
     let mut senders = Vec::from_iter(std::iter::from_fn(|| Some(heard.try_recv().ok()?.peer.clone())));
     assert_eq!(senders.pop(), Some(honest));
     senders.len()
@@ -104,7 +105,7 @@ fn received(messages: impl IntoIterator<Item = Vec<u8>>) -> Option<Vec<u64>> {
     let peers = Waiting(messages.into_iter().map(|message| (peer.clone(), message)).collect());
     let (mut batches, mut all) = (Batches::new(Recorder::default(), peers, unlimited_pace()), Vec::new());
     while let Ok((_, batch)) = block_on(batches.recv()) {
-        all.extend(read_transactions(Hash::default(), batch.as_ref())?);
+        all.extend(read_transactions(Hash::default().into(), batch.as_ref())?);
     }
     assert!(all.iter().all(|one| *one == large(one.id().expiry.0) || *one == transaction(one.id().expiry.0)));
     Some(all.iter().map(|one| one.id().expiry.0).collect())

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use troth_model::{Hash, SignedTransaction};
+use troth_model::{History, SignedTransaction};
 
 use super::BATCH_BYTES;
 use crate::{PeerKey, block::read_transactions};
@@ -42,7 +42,7 @@ impl Unchecked {
     pub async fn hear(
         self,
         clock: impl Clock,
-        network: Hash,
+        history: History,
         mut peers: impl Receiver<PublicKey = PeerKey>,
         checker: mpsc::UnboundedSender<Arc<Batch>>,
     ) {
@@ -58,7 +58,7 @@ impl Unchecked {
             let share = shares.entry(peer.clone()).or_insert_with(|| Arc::new(Semaphore::new(PEER_BYTES_MAX)));
             let Ok(share) = share.clone().try_acquire_many_owned(bytes.len() as u32) else { continue };
             let Ok(room) = room.clone().acquire_many_owned(bytes.len() as u32).await else { return };
-            match read_transactions(network, bytes.as_ref()).filter(|some| !some.is_empty()) {
+            match read_transactions(history, bytes.as_ref()).filter(|some| !some.is_empty()) {
                 Some(some) => drop(checker.send(self.add(peer, some, [share, room]))), // The server may be stopping.
                 None => self.disgrace(&peer, clock.current(), "a malformed batch"),
             }

@@ -1,11 +1,11 @@
 //! What holds for every block of one epoch, and which of them must be marked as being at its edge.
 
-use troth_model::{Height, Rules};
+use troth_model::{Height, Rules, SignedTransaction};
 
-use super::validity::Flaw;
+use super::{RestartCall, validity::Flaw};
 use crate::{
     Epoch,
-    block::{Block, Boundary},
+    block::{Block, Boundary, Head},
 };
 
 /// A vote reads no state, so these are fixed as the epoch's engine starts.
@@ -15,12 +15,21 @@ pub struct Terms {
     pub later_epoch: Option<Epoch>,
     /// Whether the network runs rules 1, and a closing block would bring it to rules 2.
     pub can_close: bool,
+    /// Whether a naming block may end the epoch.
+    pub can_restart: bool,
+    pub restart_call: RestartCall,
 }
 
 impl From<&'static Rules> for Terms {
     /// For a first epoch that only a proposal can end.
     fn from(rules: &'static Rules) -> Self {
-        Self { rules, later_epoch: None, can_close: false }
+        Self {
+            rules,
+            later_epoch: None,
+            can_close: false,
+            can_restart: rules.names_histories,
+            restart_call: RestartCall::default(),
+        }
     }
 }
 
@@ -34,8 +43,29 @@ impl Terms {
     pub fn boundary_after(&self, parent: &Block) -> Option<Boundary> {
         match self.opened_by_child_of(parent).and_then(Epoch::proof) {
             Some(proof) => Some(Boundary::Opening(proof.certificate.clone())),
+            None if self.may_restart_after(parent) && self.is_restarting() => Some(Boundary::Naming),
             None => self.can_close.then_some(Boundary::Closing),
         }
+    }
+
+    /// Whether this server calls for a restart, and so takes part in no block with transactions.
+    pub fn is_restarting(&self) -> bool {
+        self.can_restart && self.restart_call.is_on()
+    }
+
+    /// Takes note of a proposal, and returns whether it agrees with this server on the need for a restart.
+    pub fn hear(&self, block: &Block) -> bool {
+        let Head { leader, view, height, boundary, .. } = block.head();
+        let is_restart = *boundary == Some(Boundary::Naming);
+        if !self.can_restart {
+            self.restart_call.give_up();
+            return true;
+        }
+        if *height == self.base().next() {
+            return !self.is_restarting() || block.transactions().is_empty();
+        }
+        self.restart_call.note_proposal(*leader, *view, is_restart);
+        self.is_restarting() == is_restart
     }
 
     /// An unmarked block stays valid under rules 1, since Troth 0.1.0 may have left one notarized.
@@ -43,10 +73,26 @@ impl Terms {
         let is_sound = match (&block.head().boundary, self.opened_by_child_of(parent)) {
             (Some(Boundary::Opening(certificate)), Some(epoch)) => epoch.is_opened_by(certificate),
             (Some(Boundary::Closing), None) => self.can_close && block.transactions().is_empty(),
+            (Some(Boundary::Naming), None) => self.may_restart_after(parent) && block.transactions().is_empty(),
             (None, None) => true,
-            (Some(Boundary::Opening(_)), None) | (Some(Boundary::Closing) | None, Some(_)) => false,
+            (Some(Boundary::Opening(_)), None) | (Some(Boundary::Closing | Boundary::Naming) | None, Some(_)) => false,
         };
         if is_sound { Ok(()) } else { Err(Flaw::Boundary) }
+    }
+
+    /// An epoch's first block has its own work to do, so a naming block can only follow it.
+    pub fn may_restart_after(&self, parent: &Block) -> bool {
+        self.can_restart && parent.head().height > self.base()
+    }
+
+    /// Whether `transaction` was decoded for this epoch's history. One from before a restart has a signature that is void here,
+    /// although the mempool has found it good.
+    pub fn is_of_history(&self, transaction: &SignedTransaction) -> bool {
+        transaction.history().later_name() == self.later_epoch.as_ref().and_then(|epoch| epoch.history().later_name())
+    }
+
+    pub fn check_history(&self, block: &Block) -> Result<(), Flaw> {
+        if block.transactions().iter().all(|one| self.is_of_history(one)) { Ok(()) } else { Err(Flaw::Signature) }
     }
 
     fn opened_by_child_of(&self, parent: &Block) -> Option<&Epoch> {
@@ -57,12 +103,9 @@ impl Terms {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        Head,
-        fixtures::{founding, transaction},
-    };
+    use crate::fixtures::{founding, transaction};
     use std::collections::BTreeMap;
-    use troth_model::{EpochConfig, EpochProof, Header, HeaderDomain, SecretKey, SignedTransaction};
+    use troth_model::{EpochConfig, EpochProof, Header, HeaderDomain, SecretKey};
 
     fn certificate(header: &Header, signers: &[usize]) -> Vec<u8> {
         let mut keys = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
@@ -102,6 +145,15 @@ mod tests {
             assert!(!allows(&terms, 8, wrong, &[]));
         }
         assert!(allows(&terms, 9, None, &[]) && !allows(&terms, 9, opening(&header, &[0, 1, 2]), &[]));
+    }
+
+    #[test]
+    fn only_an_empty_block_under_rules_that_name_histories_restarts() {
+        let restart = || Some(Boundary::Naming);
+        assert!(allows(&Rules::V4.into(), 5, restart(), &[]));
+        assert!(!allows(&Rules::V4.into(), 5, restart(), &[transaction(1)]));
+        assert!(!allows(&Rules::V4.into(), 1, restart(), &[]));
+        assert!(!allows(&Rules::V3.into(), 5, restart(), &[]));
     }
 
     #[test]

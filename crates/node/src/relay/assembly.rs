@@ -55,7 +55,7 @@ impl Assembly {
     pub fn hear_list(&mut self, peer: &PeerKey, bytes: &[u8], open_view: u64) -> Option<Step> {
         let parts = parts_of(&mut self.by_leader, &self.chain, peer, CompactBlock::view(bytes)?, open_view)?;
         count(&mut parts.lists, LISTS_MAX)?;
-        let list = CompactBlock::decode(self.chain.network, bytes)?;
+        let list = CompactBlock::decode(self.chain.history, bytes)?;
         let is_first = !parts.gathering.as_ref().is_some_and(|gathering| gathering.is_of(&list));
         parts.gathering = Gathering::new(list, parts.gathering.take());
         parts.search(&self.stock);

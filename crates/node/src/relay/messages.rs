@@ -3,7 +3,7 @@
 use commonware_cryptography::{Blake3, Hasher};
 use std::ops::RangeInclusive;
 use troth_model::{
-    Hash, SignedTransaction, Timestamp, TransactionId,
+    Hash, History, SignedTransaction, Timestamp, TransactionId,
     wire::{self, Reader},
 };
 
@@ -98,7 +98,7 @@ impl CompactBlock {
         Some(Head::decode(Reader(bytes).bytes().ok()?)?.view)
     }
 
-    pub fn decode(network: Hash, bytes: &[u8]) -> Option<Self> {
+    pub fn decode(history: History, bytes: &[u8]) -> Option<Self> {
         let mut reader = Reader(bytes);
         let head = Head::decode(reader.bytes().ok()?)?;
         let (salt, base, count): (_, u64, u32) = reader.get("list").ok()?;
@@ -111,7 +111,7 @@ impl CompactBlock {
             Some(Name { expiry, hash_start, mark })
         };
         let names = (0..count).map(name).collect::<Option<_>>()?;
-        Some(Self { head, salt, names, carried: read_transactions(network, reader.0)? })
+        Some(Self { head, salt, names, carried: read_transactions(history, reader.0)? })
     }
 }
 

@@ -31,7 +31,7 @@ struct Voter {
 
 impl Voter {
     fn holding(held: &[SignedTransaction]) -> Self {
-        let chain = Chain { network: Hash::default(), ..Chain::new(&founding()).unwrap() };
+        let chain = Chain { history: Hash::default().into(), ..Chain::new(&founding()).unwrap() };
         let (mempool, unchecked) = (Mempool::new(1 << 24, usize::MAX), Unchecked::default());
         held.iter().for_each(|one| _ = mempool.add(member(0), one));
         let assembly = Assembly::new(chain.clone(), Stock { mempool: mempool.clone(), unchecked: unchecked.clone() });

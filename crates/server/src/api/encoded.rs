@@ -1,7 +1,7 @@
 //! A request as it is held while it waits for a height, a time reading or a thread.
 
 use axum::body::Bytes;
-use troth_model::{Freshness, MessageError, Request};
+use troth_model::{Freshness, Hash, MessageError, Request};
 
 use super::worker_pools::cheap_pages;
 use troth_node::Refusal;
@@ -15,16 +15,17 @@ const CHEAP_BYTES_MAX: usize = 32 << 10;
 pub struct EncodedRequest {
     bytes: Bytes,
     pub freshness: Freshness,
+    pub history: Option<Hash>,
     pub cheap_pages: usize,
 }
 
 impl EncodedRequest {
     /// Refuses at once what could never be answered.
     pub fn check(bytes: Bytes) -> Result<Self, Refusal> {
-        let Request { freshness, query, .. } = Request::decode(&bytes)?;
+        let Request { freshness, history, query, .. } = Request::decode(&bytes)?;
         query.check_bounds().map_err(Refusal::Unanswerable)?;
         let cheap_pages = if bytes.len() > CHEAP_BYTES_MAX { 0 } else { cheap_pages(&query) };
-        Ok(Self { bytes, freshness, cheap_pages })
+        Ok(Self { bytes, freshness, history, cheap_pages })
     }
 
     pub fn decode(&self) -> Result<Request, MessageError> {
@@ -35,7 +36,7 @@ impl EncodedRequest {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use troth_model::{ColumnId, Condition, Hash, Height, Moment, Query, Scan, TableId, Value};
+    use troth_model::{ColumnId, Condition, Height, Moment, Query, Scan, TableId, Value};
 
     #[test]
     fn a_request_with_a_very_long_list_is_never_a_cheap_one() {

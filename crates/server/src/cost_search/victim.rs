@@ -127,7 +127,7 @@ impl Victim {
     fn submission(&self, rest: &[u8]) -> Vec<u8> {
         let bytes = transaction(0, rest);
         let decoded = wire::decode::<Transaction>(&bytes, usize::MAX, "transaction");
-        let Ok(signed) = decoded.map(|transaction| transaction.sign(self.chain.network, &member())) else {
+        let Ok(signed) = decoded.map(|transaction| transaction.sign(self.chain.history, &member())) else {
             return post("/v1/submit", &wire::encode(&(WIRE_VERSION, bytes)));
         };
         let request = Request::new(Height(0), self.state.catalogue().hash(), Receipt::query(signed.id()));
@@ -173,7 +173,7 @@ impl Victim {
             let unchecked = Unchecked::default();
             let start = Start::now(message.len());
             let clock = runtime.child("hearing");
-            unchecked.clone().hear(clock, self.chain.network, peers, checker).await;
+            unchecked.clone().hear(clock, self.chain.history, peers, checker).await;
             // The message itself was allocated before the start, and has been freed since.
             let held_bytes = (ALLOCATOR.current_usage() + message.len()).saturating_sub(start.allocated);
             gossip.listen(runtime, unchecked, heard, || true).await;
@@ -182,7 +182,7 @@ impl Victim {
     }
 
     fn list(&self, body: &[u8]) -> Vec<u8> {
-        whole_list(VIEW, &read_transactions(self.chain.network, body).unwrap_or_default())
+        whole_list(VIEW, &read_transactions(self.chain.history, body).unwrap_or_default())
     }
 
     /// The held memory is what the relay keeps for the leader's turn.
@@ -210,7 +210,7 @@ impl Victim {
 
     /// As the block log or a mirror reads one.
     fn block(&self, body: &[u8]) -> Cost {
-        let transactions = read_transactions(self.chain.network, body).unwrap_or_default();
+        let transactions = read_transactions(self.chain.history, body).unwrap_or_default();
         let head = Head { body: SignedTransaction::body_hash(&transactions), ..Head::first(&founding()) };
         let message = Block::new(head, transactions, self.chain.leader(0).clone()).inner().encode();
         let start = Start::now(message.len());

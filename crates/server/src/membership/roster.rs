@@ -11,6 +11,7 @@ mod gossip;
 mod hints;
 mod lookup;
 mod moved_back;
+mod restarts;
 mod roots;
 #[cfg(test)]
 mod tests;

@@ -4,13 +4,13 @@ use futures::{FutureExt, future::BoxFuture};
 use tokio::{sync::mpsc, time::Instant};
 use troth_client::Servers;
 use troth_database::Database;
-use troth_model::{Header, Height, PublicKey, Timestamp};
+use troth_model::{Header, Height, History, PublicKey, Restart, Timestamp};
 use troth_verify::CertifiedHeader;
 
 use crate::{Error, host::blocking, recovery::state_sync::ExecutedRecord};
 use troth_node::{
     Error as NodeError, Limits, Service, Timing,
-    block::Block,
+    block::{Block, Boundary},
     consensus::UNSAVED_BLOCKS_MAX,
     execution::{Priority, Replica, make_headroom},
     feed::Run,
@@ -23,6 +23,8 @@ pub struct Follower {
     pub upstreams: Servers,
     /// The key of a server that is to vote as soon as it can.
     pub key: Option<PublicKey>,
+    /// It executes no naming block of this epoch or a later one.
+    pub stops_at_restart_from: u64,
     pub database: Database,
     pub service: Service,
     pub record: ExecutedRecord,
@@ -85,12 +87,12 @@ impl Follower {
         {
             self.service.states.epochs.catch_up_with(&self.upstreams.signature_cache().trust());
             for block in &blocks {
-                if let Err(fork) = self.check_for_fork(last, block) {
+                if let Err(fork) = self.check_for_restart(block).and_then(|()| Ok(self.check_for_fork(last, block)?)) {
                     // What it has executed may be on no other disk.
                     if unsaved_blocks > 0 {
                         self.begin_save(saving).await?;
                     }
-                    return Err(fork.into());
+                    return Err(fork);
                 }
                 let mut execute = || last.execute(block).map(|outcome| outcome.included);
                 let is_behind = priority.should_hurry(newest.header().time.since(block.head().time));
@@ -131,6 +133,16 @@ impl Follower {
         });
         saving.0 = Some(save.boxed());
         Ok(())
+    }
+
+    fn check_for_restart(&self, block: &Block) -> Result<(), Error> {
+        let head = block.head();
+        if head.boundary != Some(Boundary::Naming) || head.epoch < self.stops_at_restart_from {
+            return Ok(());
+        }
+        let restart = Restart { history: History::name_from(head.hash()), from: Height(head.height.0 - 1) };
+        let proven = self.upstreams.signature_cache().trust().restart_since(head.epoch);
+        Err(Error::MirrorLeftBehind(proven.unwrap_or(restart)))
     }
 
     /// Fails if the final `block`, which is to follow `last`, is of another history than this server's state or log.

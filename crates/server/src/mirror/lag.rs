@@ -46,8 +46,12 @@ pub async fn watch(upstreams: Upstreams, service: Service) {
         let Ok(own) = service.states.newest().map(|newest| newest.header.clone()) else { continue };
         let trust = upstreams.servers.signature_cache().trust();
         let (epoch, faults) = (trust.epoch(), trust.committee().faults());
-        let request =
-            Request { epoch, ..Request::new(Height(0), catalogue.hash(), Header::query(own.height)) }.encode();
+        let request = Request {
+            epoch,
+            history: trust.history().later_name(),
+            ..Request::new(Height(0), catalogue.hash(), Header::query(own.height))
+        }
+        .encode();
         let ask = async |upstream| {
             let call = Call {
                 bytes_max: REPLY_BYTES_MAX,

@@ -33,11 +33,12 @@ impl<'a> OwnLog<'a> {
     }
 
     /// Executes its blocks of the epochs that have ended, unless `is_stopping`. Returns the newest block that it could not reach of
-    /// each, which the history that the server follows must contain.
+    /// each, which the history that the server follows must contain. `recorded` is the newest block that the folder has executed.
     pub fn replay(
         &self,
         replica: &mut Replica,
         service: &Service,
+        recorded: Option<FinalBlock>,
         mut is_stopping: impl FnMut() -> bool,
     ) -> Result<Vec<FinalBlock>, Error> {
         let (founding, epochs) = (self.trust.founding(), &service.states.epochs);
@@ -48,6 +49,12 @@ impl<'a> OwnLog<'a> {
         match replayed.and_then(|()| self.unreached_blocks(replica)) {
             // The engine reports most damage by a panic.
             Err(damage @ (Error::Node(NodeError::DamagedLog(_)) | Error::Failed(_))) => {
+                let mut ends = self.trust.proofs().iter().map(|proof| &proof.header);
+                if let Some(own) = recorded
+                    && let Some(end) = ends.find(|end| own.conflicts_with(end))
+                {
+                    return Err(NodeError::Fork { height: own.height, own: own.hash, certified: end.block }.into());
+                }
                 tracing::warn!("this server goes on without the rest of its own log: {damage}");
                 let kept = KeptData::begin(self.dir)?;
                 kept.keep_log()?;

@@ -70,9 +70,26 @@ impl Upstreams {
                     tracing::warn!("this mirror's state is at height {height}, which no upstream has reached")
                 }
                 Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
+                Err(_) if light_client.is_left_behind() => return Err(Error::NewRole),
                 Err(error) => tracing::warn!("this mirror waits for its upstreams: {error}"),
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    /// Fails if they have proven that a restart has ended `epoch` or a later one.
+    pub fn check_for_restart(&self, epoch: u64) -> Result<(), Error> {
+        let restart = self.servers.signature_cache().trust().restart_since(epoch);
+        restart.map_or(Ok(()), |restart| Err(Error::MirrorLeftBehind(restart)))
+    }
+
+    /// Returns once [`Self::check_for_restart`] fails.
+    pub async fn finds_restart(&self, epoch: u64) -> Error {
+        loop {
+            match self.check_for_restart(epoch) {
+                Ok(()) => tokio::time::sleep(Duration::from_secs(1)).await,
+                Err(failure) => return failure,
+            }
         }
     }
 

@@ -188,7 +188,8 @@ fn next_chain(replica: &Replica, founding: &Genesis, epochs: &Epochs) -> Result<
         return epochs.get(founding, header.epoch).expect("the replica has reached it").chain();
     };
     let servers = Arc::new(peer_keys(&next.committee)?);
-    Ok(Chain { network: founding.id(), servers, epoch: next.number, base: header.height })
+    let history = epochs.get(founding, header.epoch).expect("the replica has reached it").history().past(header);
+    Ok(Chain { history, servers, epoch: next.number, base: header.height })
 }
 
 /// Returns whether `block` continues the history of `replica`. A server that stopped at a fork may first have stored blocks of

@@ -154,6 +154,7 @@ fn serve(
     };
     roles::check_history(dir, (roster, &attempts.record), &server, &limits, phones)?;
     server.advertise(roster.advertised());
+    crate::vote_record::restart_call::pass_to(&mut server, dir)?;
     let service = server.service();
     roster.learn(&service.states.epochs, server.saved().1);
     let peers = authorised_peers(roster, key)?;

@@ -250,6 +250,7 @@ fn a_backup_without_any_block_will_do() {
     allow_second_history(&site, 0..4);
     (0..4).for_each(|server| site.serve(server));
     assert_goes_on_from_payment(&site, 0..4, 1);
+    crate::histories::tell_all(&site);
     site.mirror(4, &[]);
     until_ready(&site, 4);
     site.sql_with(&["--server", &mirror], &payment(2, 1, 7, 500)).expect("committed");

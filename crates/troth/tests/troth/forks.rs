@@ -18,12 +18,20 @@ use std::{
     },
 };
 use troth_database::{Database, MemoryBudget};
-use troth_model::{Hash, Header, HeaderDomain, Height, Request, SecretKey, Timestamp};
+use troth_model::{Hash, Header, HeaderDomain, Height, Request, Rules, SecretKey, Timestamp};
 use troth_trie::DiskStore;
 
 /// Four servers, each of which has a backup from before the payment.
 pub fn with_backups() -> Site {
-    let mut site = Site::openhand(4);
+    back_up(Site::openhand(4))
+}
+
+/// The same under rules 3, where a second history has the name of the first, and so shows as a fork.
+fn with_backups_under_rules_3() -> Site {
+    back_up(Site::openhand_under(Rules::V3, 4))
+}
+
+fn back_up(mut site: Site) -> Site {
     wait_for_blocks(&site, 8);
     site.kill(0..4);
     for server in 0..4 {
@@ -54,7 +62,7 @@ pub fn until_stopped_at_fork(site: &Site, n: u16, folder: &str) -> u64 {
 
 #[test]
 fn a_mirror_stops_at_a_fork_and_keeps_all_that_it_has_executed() {
-    let mut site = with_backups();
+    let mut site = with_backups_under_rules_3();
     shell(&site, "mkdir net/mirror-4; echo 'timing.save_interval_ms = 60000' > net/mirror-4/settings.toml");
     site.mirror(4, &[]);
     assert_serves(&site, 4, 1);
@@ -81,7 +89,7 @@ fn a_mirror_stops_at_a_fork_and_keeps_all_that_it_has_executed() {
 
 #[test]
 fn an_outstanding_write_of_one_history_is_not_sent_to_another() {
-    let mut site = with_backups();
+    let mut site = with_backups_under_rules_3();
     let seen = site.sql(&payment(1, 1, 7, 5)).expect("committed")["proven_at"].as_u64().unwrap();
     let upstream = url(&site, 0);
     let swallowing = relay(move |exchange| exchange.target.contains("query").then(|| exchange.pass_to(&upstream))?);
@@ -150,8 +158,7 @@ fn nor_does_it_in_place_of_a_long_replay() {
 }
 
 /// All servers are down. Server 3 has a payment in its log, and a state from before it. Returns a header from after it.
-fn with_a_payment_only_in_the_log() -> (Site, Header) {
-    let site = with_backups();
+fn with_a_payment_only_in_the_log(site: Site) -> (Site, Header) {
     site.sql(&payment(1, 1, 7, 500)).expect("committed");
     wait_for_blocks(&site, 2);
     let height = status(&site, 0)["height"].as_u64().unwrap();
@@ -166,7 +173,11 @@ fn with_a_payment_only_in_the_log() -> (Site, Header) {
 
 /// The same, but the others have begun a second history. Returns the height that the first is known to have reached.
 pub fn with_an_absent_log() -> (Site, u64) {
-    let (mut site, header) = with_a_payment_only_in_the_log();
+    leave_a_log_behind(with_backups())
+}
+
+fn leave_a_log_behind(site: Site) -> (Site, u64) {
+    let (mut site, header) = with_a_payment_only_in_the_log(site);
     begin_second_history(&mut site, 3);
     until_ready(&site, 0);
     until("the second history is the longer", || status(&site, 0)["height"].as_u64() > Some(header.height.0 + 20));
@@ -277,6 +288,16 @@ fn so_does_one_whose_log_cannot_be_opened() {
     assert!(until_stopped_at_fork(&site, 3, "net/server-3") >= paid);
 }
 
+/// The restart has ended its epoch, so it would follow as a mirror does.
+#[test]
+fn and_one_whose_log_cannot_be_opened_and_that_knows_of_the_restart() {
+    let (mut site, paid) = with_an_absent_log();
+    damage_all(&site, "net/server-3/data/log");
+    shell(&site, "cp net/server-0/servers.json net/server-3");
+    site.serve_aloud(3);
+    assert!(until_stopped_at_fork(&site, 3, "net/server-3") >= paid);
+}
+
 #[test]
 fn so_does_one_without_a_state_while_the_second_history_is_the_shorter() {
     let mut site = with_backups();
@@ -374,7 +395,7 @@ fn nor_does_one_after_a_power_cut_if_the_log_can_be_read() {
 /// The mirror starts from a state of before the fork, and so asks for heights that the validator's old log has filled.
 #[test]
 fn a_server_that_has_joined_the_second_history_serves_no_block_of_the_first() {
-    let (mut site, _) = with_an_absent_log();
+    let (mut site, _) = leave_a_log_behind(with_backups_under_rules_3());
     shell(&site, "rm -r net/server-3/executed net/server-3/data/state");
     site.serve_aloud(3);
     until_ready(&site, 3);
@@ -390,7 +411,7 @@ fn a_server_that_has_joined_the_second_history_serves_no_block_of_the_first() {
 /// A server that replays saves its state with the newest certificate that it has heard of.
 #[test]
 fn a_certificate_of_another_history_does_not_stop_a_rebuild_but_one_of_another_state_does() {
-    let (site, header) = with_a_payment_only_in_the_log();
+    let (site, header) = with_a_payment_only_in_the_log(with_backups());
     let save_certificate = |header: Header| {
         let (id, domain) = (header.id(), HeaderDomain::new(&site.network().founding));
         let key = |server| SecretKey::from_hex(&site.read(&format!("net/server-{server}/key"))).unwrap();
@@ -490,7 +511,7 @@ fn mends_itself_after_each(cut_power: fn(&Site)) {
 /// The second history stands still. Whichever peer is asked for an old header answers from the first.
 #[test]
 fn a_peer_with_the_first_history_does_not_vouch_for_a_snapshot_of_the_second() {
-    let mut site = with_backups();
+    let mut site = with_backups_under_rules_3();
     site.sql(&payment(1, 1, 7, 500)).expect("committed");
     wait_for_blocks(&site, 40);
     let height = status(&site, 0)["height"].as_u64();
@@ -567,7 +588,7 @@ fn a_certificate_of_the_first_history_does_not_make_a_mirror_seem_behind() {
 /// The first history was dated a day ahead and is still the longer. The liar can prove each of its headers.
 #[test]
 fn nor_does_one_of_a_height_that_the_second_history_has_not_reached() {
-    let mut site = with_backups();
+    let mut site = with_backups_under_rules_3();
     site.kill(0..4);
     for server in 0..4 {
         site.set(server, "clock_ahead_s", 86_400);
@@ -607,7 +628,7 @@ fn nor_does_one_of_a_height_that_the_second_history_has_not_reached() {
 /// The first repetition finds the fork, and the second finds its evidence in the home.
 #[test]
 fn an_import_whose_rows_were_lost_with_their_history_stops_at_the_fork() {
-    let mut site = with_backups();
+    let mut site = with_backups_under_rules_3();
     site.write("gifts.csv", "id,charity,fund,kind,amount,at\n2,1,7,donation,5,2026-03-14\n");
     let import = crate::import::args("gifts.csv");
     assert_eq!(site.run(&import).code, 0);

@@ -14,7 +14,7 @@ use std::{
 use tempfile::TempDir;
 use troth_cli::cluster::local::Ports;
 use troth_client::{LightClient, Limits, Servers};
-use troth_model::{Network, SecretKey, ServerAddress};
+use troth_model::{Network, Rules, SecretKey, ServerAddress};
 
 /// Long enough for a busy machine. Only a test that fails waits it out.
 const PATIENCE: Duration = Duration::from_secs(55);
@@ -79,6 +79,26 @@ impl Site {
         let mut site = Self::new();
         site.write("funds.csv", "id,charity,name\n7,1,Wells\n8,2,Schools\n");
         site.up(&["--servers", &servers.to_string(), "--load", "funds=funds.csv"]);
+        site
+    }
+
+    /// The same under earlier `rules`, by which no command founds a network any more.
+    pub fn openhand_under(rules: &'static Rules, servers: usize) -> Self {
+        let mut site = Self::new();
+        let catalogue = troth_cli::cluster::catalogue(rules, &[BENCHMARK_SCHEMA.into()]).unwrap();
+        let servers = troth_cli::cluster::local::loopback(site.ports.first(), servers).unwrap();
+        let catalogue = catalogue.with_quotas_and_governance();
+        let plan = troth_server::Plan { catalogue, members: 40, member_name: "charity".into(), servers };
+        let quota = troth_database::Quota { bytes: 1_000_000_000, bytes_per_day: 10_000_000 };
+        troth_server::found(&site.path("net"), plan, |genesis| {
+            Ok::<_, troth_server::Error>(genesis.add_quotas(|_| quota)?)
+        })
+        .unwrap();
+        site.up(&[]);
+        site.sql("INSERT INTO funds (id, charity, name) VALUES (7, 1, 'Wells')").expect("committed");
+        let as_other = ["--key", "net/keys/charity-2.key"];
+        site.sql_with(&as_other, "INSERT INTO funds (id, charity, name) VALUES (8, 2, 'Schools')").expect("committed");
+        fs::remove_dir_all(site.path("home")).unwrap();
         site
     }
 

@@ -39,6 +39,7 @@ mod golden;
 mod governance;
 mod halts;
 mod harness;
+mod histories;
 mod hostile_member;
 mod import;
 mod import_corrections;

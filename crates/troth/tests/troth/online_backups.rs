@@ -40,7 +40,11 @@ fn destroy(site: &Site, folders: &[&str]) {
 fn start_again_from(site: &mut Site, backup: &str, folders: &[&str]) {
     let restored = site.run(&[&["backup", "restore", "--lose-later-writes", backup], folders].concat());
     let warning = format!("every write after block {} is lost", succeed(&restored));
-    assert!(restored.stderr.contains(&warning) && restored.stderr.contains("stops at the fork"), "{}", restored.stderr);
+    assert!(
+        restored.stderr.contains(&warning) && restored.stderr.contains("Clients and mirrors stop"),
+        "{}",
+        restored.stderr
+    );
     (0..folders.len()).for_each(|server| site.serve_aloud(server));
     (0..folders.len()).for_each(|server| until_ready(site, server as u16));
 }
@@ -94,7 +98,9 @@ fn a_network_that_has_lost_all_its_data_starts_again_from_a_backup_that_was_take
     let found = ask(&format!("SELECT count(*) FROM entries WHERE id <= {promised}")).expect("verified");
     assert_eq!(found["rows"], json!([[promised]]));
     ask(&payment(999, 1, 7, 1)).expect("committed");
-    until("a client of the first history stops", || site.sql(totals).stdout.contains("fork"));
+    until("a client of the first history stops", || {
+        site.sql(totals).stdout.contains(&format!("restarted from height {height},"))
+    });
     succeed(&backup(&site, "take", &["backup"]));
     succeed(&backup(&site, "check", &["backup"]));
 }

@@ -201,9 +201,17 @@ fn a_liar_that_says_that_there_is_no_such_block_yet_is_passed_over() {
     let mut site = Site::openhand(4);
     let (query, catalogue) = (Header::query(Height(1 << 40)), site.light_client().catalogue().hash());
     let freshness = Freshness::Known;
-    let body =
-        Request { epoch: 0, floor: Height(0), catching_up: false, freshness, catalogue, query, page_halvings: 0 }
-            .encode();
+    let body = Request {
+        epoch: 0,
+        floor: Height(0),
+        catching_up: false,
+        freshness,
+        catalogue,
+        query,
+        history: None,
+        page_halvings: 0,
+    }
+    .encode();
     let not_yet = Exchange { method: "POST".into(), target: "/v1/query".into(), body }.pass_to(&url(&site, 1)).unwrap();
     wait_for_blocks(&site, 80);
     site.kill([0]);
@@ -239,9 +247,17 @@ fn nor_does_such_a_liar_win_by_being_quicker_than_the_honest_peers() {
     let mut site = Site::openhand(4);
     let (query, catalogue) = (Header::query(Height(1 << 40)), site.light_client().catalogue().hash());
     let freshness = Freshness::Known;
-    let body =
-        Request { epoch: 0, floor: Height(0), catching_up: false, freshness, catalogue, query, page_halvings: 0 }
-            .encode();
+    let body = Request {
+        epoch: 0,
+        floor: Height(0),
+        catching_up: false,
+        freshness,
+        catalogue,
+        query,
+        history: None,
+        page_halvings: 0,
+    }
+    .encode();
     let not_yet = Exchange { method: "POST".into(), target: "/v1/query".into(), body }.pass_to(&url(&site, 1)).unwrap();
     wait_for_blocks(&site, 80);
     site.kill([0]);

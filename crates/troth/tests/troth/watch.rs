@@ -152,7 +152,7 @@ fn a_query_whose_changes_are_not_those_of_its_rows_is_refused() {
 }
 
 /// The first line of a `troth watch` that resumes with `options`, on another network than the one that it last watched.
-fn first_note_on_another_network(options: impl Fn(&str) -> [&str; 2]) -> String {
+fn first_note_on_another_network(options: impl for<'a> Fn(&'a str, &'a str) -> Vec<&'a str>) -> String {
     let (first, second) = (site(&["--servers", "1"]), site(&["--servers", "1"]));
     drop(Watcher::start(&first, "first", &["--network", "net/network.json", "--cursor", "cursor"], QUERY));
     for name in ["cursor", "cursor.header"] {
@@ -161,7 +161,9 @@ fn first_note_on_another_network(options: impl Fn(&str) -> [&str; 2]) -> String 
     let height = first.read("cursor");
     until("it has passed that height", || write(&second, "DELETE FROM t").as_u64() > height.trim().parse().ok());
     let mut command = second.troth(&["watch", "--network", "net/network.json", "--timeout", "55", "-c", QUERY]);
-    command.args(options(height.trim())).stderr(File::create(second.path("notes")).unwrap());
+    command
+        .args(options(height.trim(), &first.network().id.to_string()))
+        .stderr(File::create(second.path("notes")).unwrap());
     let _watcher = Watcher { process: command.spawn().unwrap(), name: "" };
     until("it has decided", || second.read("notes").contains('\n'));
     second.read("notes")
@@ -169,15 +171,14 @@ fn first_note_on_another_network(options: impl Fn(&str) -> [&str; 2]) -> String 
 
 #[test]
 fn a_cursor_of_another_history_is_refused() {
-    let note = first_note_on_another_network(|_| ["--cursor", "cursor"]);
+    let note = first_note_on_another_network(|_, _| vec!["--cursor", "cursor"]);
     assert!(note.contains("the cursor is of another network"), "{note}");
 }
 
 #[test]
-#[should_panic(expected = "FB6:")]
-fn a_bare_height_of_another_history_is_refused() {
-    let note = first_note_on_another_network(|height| ["--after", height]);
-    assert!(!note.contains("Watching"), "FB6: it passes over the changes up to that height");
+fn a_height_of_another_networks_history_is_refused() {
+    let note = first_note_on_another_network(|height, history| vec!["--after", height, "--history", history]);
+    assert!(note.contains("a history that this network has not begun"), "{note}");
 }
 
 #[test]

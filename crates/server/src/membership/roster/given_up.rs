@@ -130,7 +130,7 @@ impl Roster {
 }
 
 impl Known {
-    fn change_history(&mut self, trust: Arc<TrustAnchor>) {
+    pub(super) fn change_history(&mut self, trust: Arc<TrustAnchor>) {
         tracing::warn!(
             "this server forgets its epoch {}, which belongs to a history that was given up",
             self.trust.epoch()

@@ -4,7 +4,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::atomic::Ordering, time::Duration};
 use tokio::time::{sleep, timeout};
 use troth_client::{Call, LightClient, Limits, Servers};
-use troth_model::{EpochProof, Height, Network, Reply, ServerAddress, ServerRecord, row};
+use troth_model::{EpochProof, Hash, Height, Network, Reply, ServerAddress, ServerRecord, row};
 
 use super::{NO_URL, Roster};
 use crate::Error;
@@ -119,13 +119,13 @@ impl Roster {
 
     /// Reads the validators' rows of `troth_servers` by a verified query.
     async fn read_addresses(&self, limits: Limits) -> Result<(), Error> {
-        let (servers, failed) = (self.everyone()?, |error: troth_client::Error| Error::Unanswered(error.to_string()));
+        let servers = self.everyone()?;
         let limits = Limits { timeout: self.patience(ADDRESSES_WAIT), learns_addresses: false, ..limits };
         let light_client = LightClient::new(&servers, limits);
-        light_client.header(Height(0)).await.map_err(failed)?;
+        light_client.header(Height(0)).await?;
         let (trust, mut records) = (servers.signature_cache().trust(), Vec::new());
         if let Some(query) = ServerRecord::query(&light_client.catalogue(), trust.committee()) {
-            let piece = light_client.ask(&query).await.map_err(failed)?.value.into_inner().pieces.remove(0);
+            let piece = light_client.ask(&query).await?.value.into_inner().pieces.remove(0);
             if piece.end.is_some() {
                 return Err(Error::Unanswered("a server sent only some of the validators' addresses".into()));
             }
@@ -149,7 +149,9 @@ impl Roster {
                 continue;
             }
             let (asked, dated) = (self.network().servers, self.read_addresses(Limits::default()).await);
-            if dated.is_err() {
+            if let Err(Error::Restarted(_)) = dated {
+                return dated;
+            } else if dated.is_err() {
                 drop(self.read_addresses_of_any_age().await);
                 self.gossip().await;
             }
@@ -166,10 +168,17 @@ impl Roster {
 
 /// Asks the servers of `file` for what has changed since it was written, and returns the `network.json` of today.
 /// If it `may_be_outdated`, it returns the newest that any server in reach can prove.
-pub async fn updated_network(file: &Network, may_be_outdated: bool) -> Result<Network, Error> {
+///
+/// It fails if the network has restarted since, unless that began the `accepted` history.
+pub async fn updated_network(file: &Network, may_be_outdated: bool, accepted: Option<Hash>) -> Result<Network, Error> {
     let roster = Roster::in_memory(file)?;
-    match roster.find_present().await {
-        Err(error) if !may_be_outdated => Err(error),
+    if let Some(name) = accepted {
+        roster.accept_restart(name).await?;
+    }
+    let known = roster.trust().epoch();
+    match (roster.find_present().await, roster.trust().restart_since(known)) {
+        (_, Some(restart)) | (Err(Error::Restarted(restart)), _) => Err(Error::Restarted(restart)),
+        (Err(error), _) if !may_be_outdated => Err(error),
         _ => Ok(roster.network()),
     }
 }

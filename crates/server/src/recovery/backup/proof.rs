@@ -91,7 +91,7 @@ impl Proof {
         }
         let signature_cache = SignatureCache::new(network).map_err(troth_client::SetupError::from)?;
         let epochs = EpochProof::decode_all(&self.epochs).map_err(BackupError::damaged)?;
-        signature_cache.follow(&epochs).map_err(BackupError::damaged)?;
+        signature_cache.follow(&epochs).map_err(BackupError::of_rejection)?;
         let mut last = &anchor.header;
         for header in &self.later_headers {
             if header.parent != last.hash() {
@@ -100,7 +100,7 @@ impl Proof {
             last = header;
         }
         let trust = signature_cache.trust();
-        trust.certify(last.clone(), &self.certificate).map_err(BackupError::damaged)?;
+        trust.certify(last.clone(), &self.certificate).map_err(BackupError::of_rejection)?;
 
         let next = Epoch::of(&trust, anchor.header.epoch + 1);
         if next.base() == anchor.header {

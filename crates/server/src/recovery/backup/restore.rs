@@ -35,6 +35,9 @@ pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report
         let backup = Backup::open(from, network)?;
         let Start { epoch, block } = &backup.start;
         let roster = Roster::open(dir, network)?;
+        if loses_later_writes {
+            roster.forget_restarts_from(epoch.number());
+        }
         let known = roster.trust().epoch();
         if loses_later_writes && known > epoch.number() {
             return Err(BackupError::EarlierEpoch { backup: epoch.number(), known }.into());

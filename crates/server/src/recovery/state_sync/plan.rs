@@ -228,6 +228,7 @@ async fn check_block(light_client: &LightClient, own: FinalBlock) -> Result<(), 
                 return Ok(NodeError::unless_same_hash(own, proven.expect("the height has been reached").block)?);
             }
             Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
+            Err(_) if light_client.is_left_behind() => return Err(Error::NewRole),
             Err(error) => tracing::warn!(
                 "this server has executed block {}, for which peers have proven no header: {error}",
                 own.height

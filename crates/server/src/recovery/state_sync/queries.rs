@@ -94,6 +94,7 @@ pub async fn ask_until_proven(
         match light_client.ask(query).await {
             Ok(accepted) => return Ok(accepted),
             Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
+            Err(_) if light_client.is_left_behind() => return Err(Error::NewRole),
             Err(error) => tracing::warn!("the snapshot waits for peers: {error}"),
         }
         tokio::time::sleep(Duration::from_secs(1)).await;

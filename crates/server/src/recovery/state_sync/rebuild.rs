@@ -55,8 +55,10 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path, signatures: Option<&Path>)
     make_data(dir, backup, |work, network, seat_in, limits| {
         let mut position = Position::of_copy(backup, work, &network.founding, limits)?;
         position.failure.take().map_or(Ok(()), Err)?;
-        let (is_proven, known) =
-            (position.is_saved_state_proven(&network.founding)?, Roster::open(dir, network)?.trust());
+        let is_proven = position.is_saved_state_proven(&network.founding)?;
+        let roster = Roster::open(dir, network)?;
+        roster.forget_restarts_from(position.epochs.newest_number());
+        let known = roster.trust();
         if let Some(signatures) = signatures {
             check_epochs(&position.replica, position.replica.header().height, &known)?;
             add_bridge(&mut position, &Folder::read(dir)?, signatures)?;

@@ -1,7 +1,7 @@
 //! What is left when a network starts again from copies or backups, or a validator from a part of its data.
 
 use crate::{
-    following::{COUNT, enact_when_ready, join, pay, until_voting},
+    following::{COUNT, enact_when_ready, join, pay},
     harness::{Site, until},
     mirrors::{said, status, wait_for_blocks},
     restores::{shell, until_ready},
@@ -66,26 +66,6 @@ fn a_vouching_covers_the_validators_own_last_incarnation() {
     assert!(!said(&site, 3).contains("another copy"), "K20: the vouching was overruled");
 }
 
-/// The first history has grown from one validator to four, so the second looks like the work of one liar.
-#[test]
-#[should_panic(expected = "O9:")]
-fn a_mirror_whose_files_prove_a_much_changed_committee_joins_the_second_history() {
-    let mut site = with_a_copy();
-    for newcomer in 10..13 {
-        let key = join(&mut site, newcomer);
-        enact_when_ready(&site, &format!("ADD SERVER '{key}'"));
-        until_voting(&site, newcomer);
-    }
-    site.kill([0, 10, 11, 12]);
-    start_from_the_copy(&mut site);
-    shell(&site, "mkdir net/mirror-4; cp net/server-12/servers.json net/mirror-4");
-    site.mirror(4, &[]);
-    until("the mirror runs", || !status(&site, 4).is_null());
-    // It looks for a later history every 10 s.
-    wait_for_blocks(&site, 60);
-    assert_eq!(status(&site, 4)["ready"], true, "O9: it waits for the committee of the first history");
-}
-
 /// The others have logged the blocks of server 0's state, but have no certificate for them, and are no quorum.
 #[test]
 #[should_panic(expected = "K5:")]
@@ -134,20 +114,4 @@ fn a_damaged_log_leaves_nothing_behind() {
     site.serve(3);
     until_ready(&site, 3);
     assert!(!site.path("net/server-3/data/kept-1").exists(), "G58: only an operator frees that room");
-}
-
-#[test]
-#[should_panic(expected = "TC3:")]
-fn a_network_file_of_the_first_history_calls_no_backup_damaged() {
-    let mut site = with_a_copy();
-    crate::governance::pass(&site, &crate::epochs::same_rules());
-    wait_for_blocks(&site, 4);
-    site.write("today.json", site.run(&["cluster", "export", "--network", "net/network.json"]).stdout.as_str());
-    let last = status(&site, 0)["height"].as_u64();
-    site.kill([0]);
-    start_from_the_copy(&mut site);
-    until("the second history is longer", || status(&site, 0)["height"].as_u64() > last);
-    troth(&site, "backup take backup --network net/network.json");
-    let checked = site.run(&["backup", "check", "backup", "--network", "today.json"]);
-    assert!(!checked.stderr.contains("damaged"), "TC3: {}", checked.stderr);
 }
