@@ -56,3 +56,21 @@ A validator with a damaged log and later blocks used to stop at the fork. Now th
 - A restart from an epoch's last header, or from the genesis, needs one empty block before the naming block. A notarized block that the old history had orphaned can come before it too. Those headers have the old name, so a client that is shown one in that moment reports a fork.
 - A copy that runs on a plain vouching has declared nothing, and keeps the name (G2, O1). `troth cluster clone` removes the reason to make one.
 - `backup restore --lose-later-writes` still waits only 30 s for absent validators. Its operators have chosen the height, and the absent ones may have left long ago.
+
+## An independent review
+
+A reviewer who wrote none of this found five faults by reading. Each is fixed, and has a test. The first test of the proxy found a sixth: a client that had stopped still signed writes, and called their outcomes unknown.
+
+| Fault | Fix |
+|---|---|
+| One liar could begin a new history. Calls were counted by the leader that a block's head names, and nothing compared that with the sender. A liar may send blocks for all its turns within 16 views, each in another's name. | The relay delivers no block in another leader's name. |
+| Retired keys could take over `cluster export --accept-restart`. The name was a hash of the header's `block`, which any signer can copy, so they could prove the true name for a chain of their own, in place of a file that knew of their retirement. | Half of the name covers the new epoch's configuration. The other half still marks the header. The export also gives up known epochs only where a restart explains that. |
+| Retired keys could get round the cross-check of a client that had slept. It noted an honest server's restart by holding that header, and its next step replaced that with the home's. | The home does not replace a rival end of an epoch. |
+| A validator that had the word and started late, or crashed just after the naming block, called for one more restart. With f liars that began a third history. | The call's file holds the time of the word, and a restart that is dated between that and the present answers it. |
+| Anyone could make evidence of a fork from a header of each history and a lineage. | `Fork::decode` refuses headers of two histories. |
+
+A client that has seen nothing follows untold, and that stays. A restart keeps the committee, so its signers could already show such a client any state. Stopping it would protect it from nobody, and break every published file.
+The price is that whoever holds a true end of an epoch that was given up can stop a new client with an old file, by a rival in its cross-check. That client is told of the restart, and the new file ends the matter.
+
+One validator with the word and f liars are f + 1 callers, so they can begin a history or hold up the chain. A false word already made a validator faulty (G3).
+A stored height without its history passes unchecked if the same client has passed that height since it connected. The former test of FB6 used a height of another network, which no rule can tell from a number of this one. The restart that it stood for is now tested with a bare height.

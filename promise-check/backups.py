@@ -1,6 +1,7 @@
 """`troth backup` under load and among liars: updates, damage, a restore into the running network, and a restart from nothing."""
 
 import hashlib
+import json
 import re
 import shutil
 import subprocess
@@ -8,7 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from clients import Client
-from cluster import MIRRORS, SERVERS, Disk, url
+from cluster import MIRRORS, SERVERS, Disk, sh, url
 from common import Halted, digest, now, threads
 from scenarios import EVERYONE, others, scenario
 
@@ -118,6 +119,14 @@ def past(run: "Run", height: int) -> str:
     return hashlib.sha256(str([sorted(receipts), headers]).encode()).hexdigest()
 
 
+def tell_mirrors(run: "Run") -> None:
+    """Adds the restart's proof to the file that mirrors start with, since they follow no restart untold."""
+    file, honest = run.cluster.seen_by_servers, run.cluster.net / "network.json"
+    status = subprocess.run([run.troth, "status", "--network", honest, "--format", "json"], capture_output=True, text=True, check=False)
+    told = sh(run.troth, "cluster", "export", "--network", honest, "--accept-restart", json.loads(status.stdout)["history"])
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"epochs": json.loads(told)["epochs"]}))
+
+
 def start_again(run: "Run", folder: Path, height: int) -> None:
     """The second history is not in the record, except as rows that must equal those of the first."""
     cluster, before = run.cluster, past(run, height)
@@ -131,6 +140,8 @@ def start_again(run: "Run", folder: Path, height: int) -> None:
     nine = run.rng.sample(SERVERS, 9)
     threads((restore, run, shutil.copytree(folder, run.root / f"backup-{i}"), i, 72, "--lose-later-writes") for i in nine)
     for machines in (nine, others(nine) + MIRRORS):
+        if machines is not nine:
+            tell_mirrors(run)
         began = now()
         cluster.start(machines)
         if not run.record.probe(72, "the network starts again from a backup", not (late := run.await_current(machines)), list(late.values())[:3]):

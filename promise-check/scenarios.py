@@ -492,7 +492,7 @@ def two_histories(run):
     with run.fault("old disks", EVERYONE):
         cluster.replace_disks(copies)
         sh(run.troth, "disk", "vouch", "--despite-lost-votes", *(cluster[i].folder for i in SERVERS))  # or they would wait for good
-        cluster.start(EVERYONE)
+        cluster.start(SERVERS)  # a mirror would stop at the restart
     while min(s.get("height") or 0 for s in run.statuses(SERVERS).values()) < max(client.seen for client in clients.values()) + 5:
         run.wait(0.3)
     for name, client in clients.items():

@@ -27,8 +27,11 @@ pub fn founding() -> Genesis {
 }
 
 pub(crate) fn turn(view: u64, body: &[SignedTransaction]) -> OwnProposal {
-    let head = Head { view, time: Timestamp(1), body: SignedTransaction::body_hash(body), ..Head::first(&founding()) };
-    OwnProposal::new(Block::new(head, body.into(), Chain::new(&founding()).unwrap().servers[0].clone()), SALT)
+    let chain = Chain::new(&founding()).unwrap();
+    let leader = chain.leader_number(view) as u16;
+    let head =
+        Head { view, leader, time: Timestamp(1), body: SignedTransaction::body_hash(body), ..Head::first(&founding()) };
+    OwnProposal::new(Block::new(head, body.into(), chain.leader(view).clone()), SALT)
 }
 
 /// The bytes of a list that carries all its transactions.

@@ -11,7 +11,9 @@ use std::{
 };
 use tokio::sync::{Mutex, mpsc};
 use troth_database::{Database, State};
-use troth_model::{EpochConfig, EpochProof, Genesis, Header, Height, Restart, Rules, SecretKey, SignedTransaction};
+use troth_model::{
+    EpochConfig, EpochProof, Genesis, Header, Height, Restart, Rules, SecretKey, SignedTransaction, Timestamp,
+};
 use troth_trie::Store;
 
 use crate::{
@@ -153,8 +155,8 @@ impl Server {
     }
 
     /// Has it call for a new history. See [`RestartCall::new`].
-    pub fn call_for_restart(&mut self, on_end: impl FnOnce() + Send + 'static) {
-        self.epoch.restart_call = RestartCall::new(on_end);
+    pub fn call_for_restart(&mut self, since: Timestamp, on_end: impl FnOnce() + Send + 'static) {
+        self.epoch.restart_call = RestartCall::new(since, on_end);
     }
 
     /// Its number in the epoch in which it starts.
@@ -249,6 +251,9 @@ impl EpochRun {
     ) -> Result<State, Error> {
         let (own, base) = (saved.server(&self.key.public())?, self.consensus_context.epoch.base());
         self.restart_call.begin_epoch(self.consensus_context.epoch.committee(), base.is_restart());
+        for proof in self.service.states.epochs.proofs_after(0).iter().filter(|proof| proof.header.is_restart()) {
+            self.restart_call.note_restart(proof.header.time, crate::runtime::now(&runtime));
+        }
         self.consensus_context.is_row_of_this_epoch =
             self.header != base && own.as_ref().is_some_and(|own| own.announced_at >= Some(base.time.int() / 1000));
         self.consensus_context.committed_incarnation = own.and_then(|own| own.announcement.incarnation);

@@ -61,7 +61,6 @@ pub enum Error {
     NoPeers,
     #[error("replaying the blocks that this server lacks would take about {} s, and a snapshot less", .0.as_secs())]
     LongReplay(Duration),
-    /// It never leaves this crate: the server starts again within its process.
     #[error("{}", troth_client::Error::Restarted(*.0))]
     Restarted(Restart),
     #[error(
@@ -71,6 +70,7 @@ pub enum Error {
     MirrorLeftBehind(Restart),
     #[error("no server in reach proves a restart that begins the history {0}")]
     UnknownHistory(Hash),
+    /// It never leaves this crate: the server starts again within its process.
     #[error("the committee has changed, so this server starts again")]
     NewRole,
     #[error("{0}")]
@@ -185,7 +185,6 @@ impl BackupError {
         Self::Damaged(why.to_string()).into()
     }
 
-    /// For a failure of the backup's own store.
     /// For a backup whose proofs or certificate were not believed.
     pub(crate) fn of_rejection(rejection: Rejection) -> Error {
         match rejection {
@@ -195,6 +194,7 @@ impl BackupError {
         }
     }
 
+    /// For a failure of the backup's own store.
     pub(crate) fn of_store(failure: StoreError) -> Error {
         match failure {
             StoreError::Damaged(why) => Self::damaged(why),

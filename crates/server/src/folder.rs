@@ -9,7 +9,7 @@
 //! tls/            its certificate and that certificate's key, if a private authority issued them
 //! pid             its process id, while it runs
 //! voted/          the record of its last vote, by which it notices a restore
-//! restart         an empty file, while it calls for a new history on its operator's word
+//! restart         the time of its operator's word, while it calls for a new history
 //! executed        the newest block that it has executed, by which a state sync notices a fork
 //! data/network-ID an empty file that names the network, as another does in data/log/
 //! data/state/     the tries

@@ -70,7 +70,7 @@ impl TrustAnchor {
             if !is_after_start(header, &known) {
                 return Err(Rejection::OutsideEpoch(header.epoch));
             }
-            // No signature covers the configuration after a restart.
+            // A history's name covers its first committee, so only that committee can sign the restart.
             let rules = known.last().map_or(self.catalogue.rules().version, |before| before.next.rules);
             let is_unchanged = next.rules == rules && next.committee == *validators.committee();
             if !proof.is_consistent() || !is_sound(&next.committee) || header.is_restart() && !is_unchanged {

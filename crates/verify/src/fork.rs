@@ -118,6 +118,8 @@ impl Fork {
         let certify = |(header, certificate): (Header, _)| trust.as_of(header.epoch).certify(header, certificate);
         let (earlier, later) = (certify(earlier)?, certify(later)?);
         let fork = match (catalogue, lineage) {
+            // Anyone could otherwise pass off a declared restart as a fork.
+            _ if earlier.history() != later.history() => None,
             ([], []) => Self::between(&earlier, &later),
             _ => Self::by_lineage(&earlier, &later, &crate::catalogue(&later, catalogue)?, lineage)?,
         };

@@ -47,6 +47,10 @@ impl<D: Platform> LightClientOn<D> {
 
     /// The same, for a key that is held elsewhere.
     pub async fn unsigned(&self, signer: PublicKey, intent: impl Into<TransactionBody>) -> Result<Transaction, Unsent> {
+        // It would be signed for a history that has ended, and be left in the home with an unknown outcome.
+        if let Some(restart) = self.client().restart() {
+            return Err(crate::Error::Restarted(restart).into());
+        }
         // The usual life only has to outlast the timeout, but a life that the caller has chosen is a promise.
         let time = if self.limits().life.is_some() { self.earliest_time().await? } else { self.time().await? };
         Ok(Client::unsigned(signer, intent, time.after(self.limits().life()), self.salt())?)

@@ -3,9 +3,10 @@
 use super::stage::{SERVERS, Stage, query, run};
 use crate::{Client, Error, Fault, Limits, SignatureCache, TrustedState};
 use troth_model::{
-    Committee, EpochConfig, EpochProof, Hash, Header, HeaderDomain, Height, History, Network, Restart, Rules, Timestamp,
+    Committee, EpochConfig, EpochProof, Hash, Header, HeaderDomain, Height, History, Network, Restart, Rules,
+    Timestamp, wire,
 };
-use troth_verify::{Rejection, TrustAnchor};
+use troth_verify::{Fork, Rejection, TrustAnchor};
 
 /// The founders' certificate for `header` in `history`.
 fn certificate(stage: &Stage, history: History, header: &Header) -> Vec<u8> {
@@ -23,7 +24,7 @@ fn end(stage: &Stage, height: u64, second: u8, is_restart: bool) -> EpochProof {
         height: Height(height),
         time: Timestamp(first.time.0 + 1000 * u64::from(second)),
         block,
-        next_committee: if is_restart { History::name_from(block) } else { next.hash() },
+        next_committee: if is_restart { History::name_from(block, &next) } else { next.hash() },
         ..first
     };
     EpochProof { certificate: certificate(stage, stage.network.id.into(), &header), header, next }
@@ -87,6 +88,19 @@ fn a_new_client_stops_if_it_is_shown_two_ends_of_an_epoch_in_any_order() {
     }
 }
 
+/// Retired keys answer its cross-check first, and leave the true restart out. Its next step begins by reading the home.
+#[test]
+fn a_home_does_not_erase_the_rival_that_a_cross_check_has_found() {
+    let stage = Stage::new();
+    let mut client = stage.awake_client();
+    let stored = client.memory.clone();
+    client.follow(&encoded(&end(&stage, 500, 200, false)), 0).unwrap();
+    assert_eq!(client.follow(&encoded(&end(&stage, 400, 199, true)), 0), Err(Fault::Forked));
+    client.recall(stored);
+    assert!(client.memory.fork().is_none() && client.restart().is_some());
+    assert!(reopened(&client, stage.signature_cache()).restart().is_some());
+}
+
 #[test]
 fn a_file_of_an_earlier_restart_does_not_take_a_home_back() {
     let stage = Stage::new();
@@ -116,4 +130,16 @@ fn a_certificate_counts_only_in_its_own_history() {
     let header = Header { epoch: 1, height: Height(9), block: Hash([7; 32]), ..restart.header };
     let certify = |history| trust.certify(header.clone(), &certificate(&stage, history, &header)).map(drop);
     assert_eq!([trust.history(), stage.network.id.into()].map(certify), [Ok(()), Err(Rejection::BadSignature(0))]);
+}
+
+#[test]
+fn no_lineage_makes_a_fork_of_headers_of_two_histories() {
+    let stage = Stage::new();
+    let mut evidence = Vec::new();
+    for proof in [end(&stage, 3, 1, false), end(&stage, 9, 2, true)] {
+        wire::put(&mut evidence, &proof.header);
+        wire::put_bytes(&mut evidence, &proof.certificate);
+    }
+    (0..2).for_each(|_| wire::put_bytes(&mut evidence, b"never read"));
+    assert_eq!(Fork::decode(&evidence, &TrustAnchor::new(&stage.network).unwrap()).err(), Some(Rejection::NoFork));
 }

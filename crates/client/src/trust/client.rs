@@ -150,7 +150,12 @@ impl Client {
         self.memory.addresses.merge(stored.addresses);
         let Some(newest) = stored.newest else { return };
         // The home says which history its clients are in, since any of them may have been told to follow a restart.
-        if self.memory.newest.as_ref().is_some_and(|own| own.history() != newest.history()) {
+        if let Some(own) = self.memory.newest.as_ref().filter(|own| own.history() != newest.history()) {
+            // But a cross-check may just have found a rival end of an epoch, which the home has yet to learn of.
+            let trust = self.signature_cache.trust();
+            if own.ends_epoch() && trust.proof(own.header().epoch).is_some_and(|end| end.header != *own.header()) {
+                return;
+            }
             self.memory.newest = None;
             self.memory.catalogue = self.signature_cache.catalogue().clone();
         }

@@ -59,10 +59,9 @@ impl EpochProof {
     }
 
     /// Whether the header names `next` as the epoch after its own. It says nothing of the certificate.
-    ///
-    /// A restart header names no configuration, so the caller must check that `next` keeps the committee and the rules.
     pub fn is_consistent(&self) -> bool {
-        self.header.epoch.checked_add(1) == Some(self.next.number)
-            && (self.header.next_committee == self.next.hash() || self.header.is_restart())
+        let Self { header, next, .. } = self;
+        let named = if header.is_restart() { crate::History::name_from(header.block, next) } else { next.hash() };
+        header.epoch.checked_add(1) == Some(next.number) && header.next_committee == named
     }
 }

@@ -41,7 +41,7 @@ impl Header {
 
     /// Whether it ends its epoch by beginning a new history.
     pub fn is_restart(&self) -> bool {
-        self.next_committee == History::name_from(self.block)
+        History::is_marked_by(self.next_committee, self.block)
     }
 
     /// Looks up the header at `height`, which every later state holds.

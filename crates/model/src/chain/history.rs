@@ -6,8 +6,10 @@
 //!
 //! Votes, headers, stamps and transactions are signed under the name, so none of them counts in another history.
 
-use crate::{Domain, EpochProof, Hash, Header, Height, digest};
+use crate::{Domain, EpochConfig, EpochProof, Hash, Header, Height, digest};
 use std::fmt;
+
+const MARK_BYTES: usize = 16;
 
 /// One history of one network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,10 +44,19 @@ impl History {
         (self.name != self.network).then_some(self.name)
     }
 
-    /// Returns the name of the history that the naming block with this digest begins. The digest covers the block's date, so a
-    /// second restart from the same backup gets another name.
-    pub fn name_from(block: Hash) -> Hash {
-        digest(Domain::History, &block.0)
+    /// Returns the name of the history that the naming block with this digest begins, and whose first epoch is `next`.
+    ///
+    /// The digest covers the block's date, so a second restart from the same backup gets another name. The first half marks a
+    /// header as a restart. The second covers the committee, or retired keys could prove a true name for a chain of their own.
+    pub fn name_from(block: Hash, next: &EpochConfig) -> Hash {
+        let mut name = digest(Domain::History, [block.0, next.hash().0].as_flattened());
+        name.0[..MARK_BYTES].copy_from_slice(&digest(Domain::History, &block.0).0[..MARK_BYTES]);
+        name
+    }
+
+    /// Whether `name` can be that of a history that the block with this digest begins.
+    pub(crate) fn is_marked_by(name: Hash, block: Hash) -> bool {
+        name.0[..MARK_BYTES] == digest(Domain::History, &block.0).0[..MARK_BYTES]
     }
 
     /// Returns what precedes all that validators sign in it.

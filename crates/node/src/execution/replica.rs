@@ -64,9 +64,10 @@ impl Replica {
         let executed =
             self.database.execute_with(transition, &self.state, parent, time, transactions, &head.allowance)?;
         EXECUTION_SECONDS.observe(began.elapsed().as_secs_f64());
-        let next_committee = match head.boundary {
-            Some(Boundary::Naming) => History::name_from(head.hash()),
-            _ => executed.next_epoch.as_ref().map_or(parent.next_committee, EpochConfig::hash),
+        let next_committee = match &executed.next_epoch {
+            Some(next) if head.boundary == Some(Boundary::Naming) => History::name_from(head.hash(), next),
+            Some(next) => next.hash(),
+            None => parent.next_committee,
         };
         self.header = Header {
             network: parent.network,

@@ -16,7 +16,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use troth_model::Committee;
+use troth_model::{Committee, Timestamp};
 
 /// It lasts from one epoch to the next, since the newest data among the validators may be of a later one. Its clones share it.
 #[derive(Clone, Default)]
@@ -26,6 +26,8 @@ pub struct RestartCall(Arc<Mutex<Call>>);
 struct Call {
     /// Present while this validator calls on its operator's word. It is run when that ends.
     own: Option<Box<dyn FnOnce() + Send>>,
+    /// When that word was given.
+    since: Timestamp,
     validators: usize,
     faults: usize,
     /// The leaders whose last proposal was a naming block, since the last ordinary block became final.
@@ -37,19 +39,28 @@ struct Call {
 }
 
 impl RestartCall {
-    /// Calls for a restart, and runs `on_end` once one has happened or has proved needless.
-    pub fn new(on_end: impl FnOnce() + Send + 'static) -> Self {
-        Self(Arc::new(Mutex::new(Call { own: Some(Box::new(on_end)), ..Call::default() })))
+    /// Calls for a restart on a word that was given at `since`, and runs `on_end` once one has happened or has proved needless.
+    pub fn new(since: Timestamp, on_end: impl FnOnce() + Send + 'static) -> Self {
+        Self(Arc::new(Mutex::new(Call { own: Some(Box::new(on_end)), since, ..Call::default() })))
     }
 
-    /// A restart that this validator has only replayed is an earlier one, and does not answer its call.
+    /// Ends the call if the restart that is dated `time` came after the word. Otherwise a validator that starts late, or has
+    /// crashed, would call for one more, and f liars could join it. A date in the future says nothing of the order.
+    pub fn note_restart(&self, time: Timestamp, now: Timestamp) {
+        let mut call = self.0.lock();
+        if (call.since..=now).contains(&time) {
+            call.end();
+        }
+    }
+
+    /// A restart that this validator has only replayed may be an earlier one. See [`Self::note_restart`].
     pub fn begin_epoch(&self, committee: &Committee, is_after_restart: bool) {
         let mut call = self.0.lock();
         if is_after_restart && call.has_met_restart {
             call.end();
         }
-        *call =
-            Call { own: call.own.take(), validators: committee.0.len(), faults: committee.faults(), ..Call::default() };
+        let (validators, faults) = (committee.0.len(), committee.faults());
+        *call = Call { own: call.own.take(), since: call.since, validators, faults, ..Call::default() };
     }
 
     /// Whether this validator proposes and welcomes naming blocks, and no others.
@@ -126,7 +137,7 @@ mod tests {
                 let start = |number| match role(number) {
                     0 => None,
                     1 => Some(among(validators, RestartCall::default())),
-                    _ => Some(among(validators, RestartCall::new(|| ()))),
+                    _ => Some(among(validators, RestartCall::new(Timestamp(0), || ()))),
                 };
                 let calls = Vec::from_iter((0..validators).map(start));
                 let running = || calls.iter().flatten();
@@ -146,9 +157,9 @@ mod tests {
     }
 
     #[test]
-    fn only_a_restart_that_it_has_taken_part_in_answers_a_call() {
+    fn a_restart_that_it_has_taken_part_in_answers_a_call() {
         let committee = Committee(vec![PublicKey([0; 32]); 4]);
-        let call = among(4, RestartCall::new(|| ()));
+        let call = among(4, RestartCall::new(Timestamp(0), || ()));
         call.begin_epoch(&committee, true);
         assert!(call.is_on());
         call.note_proposal(1, 1, true);
@@ -157,5 +168,14 @@ mod tests {
         call.note_proposal(1, 1, true);
         call.begin_epoch(&committee, true);
         assert!(!call.is_on());
+    }
+
+    #[test]
+    fn so_does_one_that_is_dated_between_the_word_and_the_present() {
+        for (time, is_answered) in [(9, false), (15, true), (21, false)] {
+            let call = among(4, RestartCall::new(Timestamp(10), || ()));
+            call.note_restart(Timestamp(time), Timestamp(20));
+            assert_eq!(call.is_on(), !is_answered);
+        }
     }
 }

@@ -115,8 +115,12 @@ impl Parts {
     fn make_block(&mut self, leader: &PeerKey, chain: &Chain) -> Option<Step> {
         let (head, body) = self.gathering.as_ref()?.parts()?;
         self.gathering = None;
+        // Calls for a restart and suspensions go by the leader that the head names, so nobody may speak for another.
+        let is_own = chain.servers.get(head.leader.into()) == Some(leader);
         // Two transactions had one name, or the leader lies.
-        let Ok(block) = Block::checked(chain, head, body) else { return self.ask(leader, Vec::new()) };
+        let (true, Ok(block)) = (is_own, Block::checked(chain, head, body)) else {
+            return self.ask(leader, Vec::new());
+        };
         self.is_delivered = true;
         Some(Step::Deliver(leader.clone(), block.digested()))
     }

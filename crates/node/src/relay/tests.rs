@@ -135,6 +135,18 @@ fn no_lie_makes_a_block_that_is_not_its_heads_or_more_than_two_asks() {
     }
 }
 
+/// One liar could otherwise pass for the f + 1 leaders whose naming blocks begin a new history.
+#[test]
+fn no_block_is_delivered_in_another_leaders_name() {
+    for named in 0..4 {
+        let mut voter = Voter::holding(&[]);
+        let mut list = lead(&[]).1;
+        list.head.leader = named;
+        let is_sender = voter.chain.servers[usize::from(named)] == voter.leader;
+        assert_eq!(matches!(voter.hear_list(&list), Some(Step::Deliver(..))), is_sender);
+    }
+}
+
 #[test]
 fn names_cannot_make_a_block_longer_than_a_block_may_be() {
     for (count, fits) in [(8, true), (9, false)] {

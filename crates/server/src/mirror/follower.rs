@@ -4,7 +4,7 @@ use futures::{FutureExt, future::BoxFuture};
 use tokio::{sync::mpsc, time::Instant};
 use troth_client::Servers;
 use troth_database::Database;
-use troth_model::{Header, Height, History, PublicKey, Restart, Timestamp};
+use troth_model::{EpochConfig, Header, Height, History, PublicKey, Restart, Timestamp};
 use troth_verify::CertifiedHeader;
 
 use crate::{Error, host::blocking, recovery::state_sync::ExecutedRecord};
@@ -87,7 +87,9 @@ impl Follower {
         {
             self.service.states.epochs.catch_up_with(&self.upstreams.signature_cache().trust());
             for block in &blocks {
-                if let Err(fork) = self.check_for_restart(block).and_then(|()| Ok(self.check_for_fork(last, block)?)) {
+                if let Err(fork) =
+                    self.check_for_restart(last, block).and_then(|()| Ok(self.check_for_fork(last, block)?))
+                {
                     // What it has executed may be on no other disk.
                     if unsaved_blocks > 0 {
                         self.begin_save(saving).await?;
@@ -135,14 +137,16 @@ impl Follower {
         Ok(())
     }
 
-    fn check_for_restart(&self, block: &Block) -> Result<(), Error> {
+    fn check_for_restart(&self, last: &Replica, block: &Block) -> Result<(), Error> {
         let head = block.head();
         if head.boundary != Some(Boundary::Naming) || head.epoch < self.stops_at_restart_from {
             return Ok(());
         }
-        let restart = Restart { history: History::name_from(head.hash()), from: Height(head.height.0 - 1) };
-        let proven = self.upstreams.signature_cache().trust().restart_since(head.epoch);
-        Err(Error::MirrorLeftBehind(proven.unwrap_or(restart)))
+        let trust = self.upstreams.signature_cache().trust();
+        let rules = last.state().catalogue().rules().version;
+        let next = EpochConfig { rules, number: head.epoch + 1, committee: trust.committee_of(head.epoch).clone() };
+        let restart = Restart { history: History::name_from(head.hash(), &next), from: Height(head.height.0 - 1) };
+        Err(Error::MirrorLeftBehind(trust.restart_since(head.epoch).unwrap_or(restart)))
     }
 
     /// Fails if the final `block`, which is to follow `last`, is of another history than this server's state or log.

@@ -6,12 +6,13 @@ use crate::{
     governance::pass,
     harness::{Output, Site, payment, until},
     mirrors::{said, status, url, wait_for_blocks},
-    relay::relay,
+    relay::{Exchange, Response, relay},
     restores::{shell, until_ready},
     watch::Watcher,
 };
 use serde_json::{Value, json};
 use std::sync::mpsc;
+use troth_model::{EpochConfig, EpochProof, Header, HeaderDomain, Network, SecretKey, ServerAddress};
 
 const IDS: &str = "SELECT id FROM entries ORDER BY id";
 
@@ -27,7 +28,7 @@ fn succeed(site: &Site, command: &str) -> String {
 }
 
 /// The backup has the first payment. Also returns its height.
-fn with_a_backup(servers: usize) -> (Site, u64) {
+pub fn with_a_backup(servers: usize) -> (Site, u64) {
     let site = Site::openhand(servers);
     pay(&site, 1);
     let taken = succeed(&site, "backup take backup --network net/network.json");
@@ -36,7 +37,7 @@ fn with_a_backup(servers: usize) -> (Site, u64) {
 }
 
 /// Follows the guide for a backup of an earlier epoch, and returns the name of the new history.
-fn restart(site: &mut Site, servers: usize, from: u64) -> String {
+pub fn restart(site: &mut Site, servers: usize, from: u64) -> String {
     site.kill(0..servers);
     for server in 0..servers {
         shell(site, &format!("rm -r net/server-{server}/data"));
@@ -283,4 +284,69 @@ fn a_restart_from_original_folders_waits_for_a_validator_that_is_not_named() {
     assert!(status(&site, 0)["height"].is_null());
     site.serve(3);
     site.sql_with(&["--home", "new"], &payment(2, 1, 7, 5)).expect("committed");
+}
+
+/// The committee of epoch 0, which is one key, has retired. It signs an end of epoch 0 that claims the name of the true restart.
+#[test]
+fn retired_keys_cannot_prove_a_true_name_for_a_chain_of_their_own() {
+    let mut site = Site::openhand(1);
+    let retired = SecretKey::from_hex(&site.read("net/server-0/key")).unwrap();
+    let newcomer = join(&mut site, 10);
+    enact_when_ready(&site, &format!("ADD SERVER '{newcomer}'"));
+    until_voting(&site, 10);
+    site.write("later.json", succeed(&site, "cluster export --network net/network.json"));
+    site.kill([0, 10]);
+    for server in [0, 10] {
+        site.allow_second_history(server, []);
+        site.serve_aloud(server);
+    }
+    until("it has restarted", || said(&site, 10).contains("as history"));
+    until_ready(&site, 10);
+    let proofs = Exchange::get("/v1/epochs?after=0").pass_to(&url(&site, 10)).unwrap();
+    let [first, restart] = EpochProof::decode_all(&proofs.body).unwrap().try_into().unwrap();
+    let name = restart.header.next_committee;
+
+    let founding = site.network().founding;
+    let sign = |header: Header, next| {
+        let signature = retired.sign(&HeaderDomain::new(&founding).message(&header.id()));
+        EpochProof { certificate: header.id().certificate(1, &[(0, signature)].into()), header, next }
+    };
+    let own_committee = EpochConfig { committee: founding.committee.clone(), ..first.next.clone() };
+    let false_restart = vec![sign(Header { epoch: 0, ..restart.header.clone() }, own_committee)];
+    let false_past = vec![sign(Header { view: 0, ..first.header.clone() }, first.next.clone()), restart.clone()];
+    for (chain, is_true) in [(false_restart, false), (false_past, false), (vec![first, restart], true)] {
+        let response = Response { body: EpochProof::encode_all(&chain), ..proofs.clone() };
+        let liar = relay(move |exchange| exchange.target.contains("epochs?after=0").then(|| response.clone()));
+        let later: Network = serde_json::from_str(&site.read("later.json")).unwrap();
+        site.write("liar.json", json!(Network { servers: vec![ServerAddress { url: liar }], ..later }).to_string());
+        let output =
+            troth(&site, &format!("cluster export --network liar.json --allow-outdated --accept-restart {name}"));
+        assert_eq!(output.code == 0, is_true, "{}", output.stderr);
+    }
+}
+
+/// With f liars, its call would begin a third history, and stop every client that has just been told of the second.
+#[test]
+fn a_validator_that_comes_late_to_a_restart_calls_for_no_other() {
+    let (mut site, _) = with_a_backup(4);
+    site.kill(0..4);
+    for server in 0..4 {
+        shell(&site, &format!("rm -r net/server-{server}/data"));
+        succeed(&site, &format!("backup restore --lose-later-writes backup net/server-{server}"));
+    }
+    (0..3).for_each(|server| site.serve_aloud(server));
+    (0..3).for_each(|server| until_ready(&site, server));
+    let name = listing(&site)["history"].take();
+    assert!(name.is_string());
+    // The others crashed before they had removed their files.
+    shell(&site, "cp -a net/server-3/restart word");
+    site.kill(0..3);
+    for server in 0..3 {
+        shell(&site, &format!("cp -a word net/server-{server}/restart"));
+        site.serve_aloud(server);
+    }
+    site.serve_aloud(3);
+    until("the calls have ended", || (0..4).all(|server| !site.path(format!("net/server-{server}/restart")).exists()));
+    site.sql_with(&["--home", "new"], &payment(2, 1, 7, 5)).expect("committed");
+    assert_eq!(listing(&site)["history"], name);
 }

@@ -7,6 +7,7 @@ mod interpreter;
 mod known_issues;
 mod locales;
 mod old_catalogues;
+mod restarts;
 mod scripts;
 mod settings;
 mod transactions;

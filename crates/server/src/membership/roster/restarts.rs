@@ -43,9 +43,15 @@ impl Roster {
                 }
                 theirs = later;
             }
-            Some(theirs)
+            // Only a restart explains that they part from the known proofs. Retired keys could have signed any other end.
+            let own = self.trust();
+            let mut ends = own.proofs().iter().zip(theirs.proofs().iter()).map(|(a, b)| (&a.header, &b.header));
+            let is_explained = ends.find(|(a, b)| a != b).is_none_or(|(a, b)| a.is_restart() || b.is_restart());
+            is_explained.then_some(theirs)
         };
-        if self.trust().history().name == name {
+        // An earlier name of the known way must not bring back the committees that have been retired since.
+        let own = self.trust();
+        if name == own.id() || own.proofs().iter().any(|proof| proof.header.next_committee == name) {
             return Ok(());
         }
         let mut replies = FuturesUnordered::from_iter((0..servers.urls().len()).map(ask));
