@@ -20,3 +20,5 @@ state: partly fixed
 `a_mounted_folder_that_is_put_back` is expected to fail. It tests only the decision, since a mount needs root.
 
 **Wrong guess.** We had taken this and [G33](2027-01-09-bug-G33-a-chmod-halted-the-chain.md) for opposite sides of one choice. That holds only for mount points.
+
+**Beside a witness.** Such folders pass for whole disks after a reboot, which is just the case of K3, so [the witnesses' veto](../2027-01-10-witnesses-veto-a-rollback.md) stops them in the same way. That was not run with real mount points, which need root.

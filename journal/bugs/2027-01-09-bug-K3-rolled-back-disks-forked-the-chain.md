@@ -20,3 +20,5 @@ after a power cut on all at the time of the snapshot, after which the chain must
 **Cost.** Reboots beside an absent validator can make the chain wait.
 
 **Wrong guess.** A grace, after which f + 1 trusted peers would do, forks four validators at one rollback beside one liar.
+
+**Beside a witness.** "No rule can prevent that" holds only among the validators. [The witnesses' veto](../2027-01-10-witnesses-veto-a-rollback.md) stops a rollback of every disk if a mirror or a witness has seen a lost block and reaches them as they start. Without one the expected failures stand.

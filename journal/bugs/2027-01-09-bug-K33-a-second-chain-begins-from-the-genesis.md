@@ -22,3 +22,5 @@ That also matters for one validator alone, whose operator replaces a lost folder
 **What is left.** An image of a whole disk from before the founding holds a key file that passes. If a quorum joins again from such images, each sees exactly what it saw the first time, so only a command in every founding could help. `keys_in_images_from_before_the_founding` is expected to fail.
 
 **Wrong guess.** A marker from `troth key new` looked simpler than the file's times. But keys of earlier releases have none, and nor has a key that was copied to its machine before the founding.
+
+**Beside a witness.** [The witnesses' veto](../2027-01-10-witnesses-veto-a-rollback.md) stops the second chain if the witness reaches one validator before a quorum runs, as `a_witness_vetoes_a_second_first_start` shows. A first start is not suspect and does not listen, so a quorum that starts within a second can still outrun the witness.

@@ -16,6 +16,7 @@ mod sql;
 mod status;
 pub mod verify;
 mod watch;
+mod witness;
 
 #[doc(hidden)]
 pub use proposal::fuzzing::show_saved_proposal;
@@ -70,6 +71,8 @@ enum Command {
     Disk(disk::Args),
     /// Run a mirror: a server without a vote, which needs nobody's permission
     Mirror(mirror::Args),
+    /// Keep the newest certified header, and with it stop validators whose disks have been rolled back
+    Witness(witness::Args),
     /// Print the script by which a shell completes these commands
     Completions { shell: Shell },
     /// Offer Openhand's work to a cluster, check the answers and measure the waits
@@ -108,6 +111,7 @@ pub fn main() -> ExitCode {
         Command::Backup(args) => backup::run(args),
         Command::Disk(args) => disk::run(args),
         Command::Mirror(args) => mirror::run(args),
+        Command::Witness(args) => witness::run(args),
         Command::Completions { shell } => print_completions(shell),
     })
 }

@@ -33,7 +33,7 @@ pub struct Args {
     process: Process,
 }
 
-/// The options of a server and of a mirror alike.
+/// The options that a server, a mirror and a witness share.
 #[derive(clap::Args)]
 pub struct Process {
     /// What to log to stderr

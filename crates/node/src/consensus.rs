@@ -50,7 +50,7 @@ use troth_model::{Malformed, SecretKey};
 use troth_trie::StoreError;
 
 use crate::{
-    Clearance, Context, Engine, Epoch, Epochs, Error, Limits, Machine, PeerKey, Status, Timing, VoteRecord,
+    Clearance, Context, Engine, Epoch, Epochs, Error, Limits, Machine, PeerKey, Service, Timing, VoteRecord,
     block::{Block, Chain},
     clock_check::ClockCheck,
     ordering::Orderer,
@@ -70,6 +70,7 @@ use double_sign::{
     rejoin::Rejoin,
     rejoin_check::{Decision, RejoinCheck, view_of},
     restart_rule::RestartRule,
+    veto_keeper::VetoKeeper,
     vote_record::RecordingSender,
     vote_store::VoteStore,
     vote_tracker::Finalization,
@@ -196,12 +197,13 @@ impl ConsensusContext {
         runtime: &Context<impl Engine, impl Machine>,
         log: &Log,
         orderer: Orderer,
-        status: Arc<Status>,
+        service: &Service,
         blocker: impl Blocker<PublicKey = PeerKey>,
         [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
             4],
     ) -> Result<[Handle<()>; 3], Error> {
-        let vote_tracker = self.vote_tracker.clone();
+        let (vote_tracker, status) = (self.vote_tracker.clone(), service.status.clone());
+        let veto = VetoKeeper::open(runtime.child("veto"), self.partition("veto"), &self.epoch, service.clone()).await;
         let journal = runtime.child("journal").behind(log.wal());
         vote_tracker.read_journal(&journal, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
         let is_second_history = runtime.allows_second_history() && self.has_clearance;
@@ -384,7 +386,7 @@ impl ConsensusContext {
         });
         let rejoining = runtime
             .child("rejoin")
-            .spawn(|runtime| rejoin.run(runtime, inquiries, to_engines, rejoin_check, decide, for_rejoin));
+            .spawn(|runtime| rejoin.run(runtime, inquiries, to_engines, (rejoin_check, veto), decide, for_rejoin));
         let log_failure = runtime.log_failure().clone();
         let noting = runtime.child("noting").spawn(async move |runtime| {
             let (consensus_context, incarnations, lease, wal) = for_grants;

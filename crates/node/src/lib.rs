@@ -51,6 +51,7 @@ mod signatures;
 pub mod states;
 pub mod status;
 pub mod timekeeper;
+pub mod veto;
 
 pub use anchor::Anchor;
 pub use block::{Boundary, Head, write_transactions};

@@ -12,6 +12,7 @@ use crate::{
     mempool::Mempool,
     states::proof_cache::ProofCache,
     timekeeper::{Readings, StampRequest},
+    veto::{Evidence, Reached, SharedVeto},
 };
 
 /// How many transactions may wait for gossip to take them.
@@ -24,6 +25,7 @@ pub struct Service {
     pub status: Arc<Status>,
     pub readings: Readings,
     pub feed: Arc<Feed>,
+    pub veto: SharedVeto,
 }
 
 /// The other ends of a service's queues.
@@ -41,7 +43,19 @@ impl Service {
         let status = Arc::new(Status::default());
         let states = Arc::new(States::new(status.clone(), proofs, to_supervisor));
         let intake = Arc::new(Intake::new(network, states.clone(), mempool, to_gossip));
-        (Self { states, intake, status, readings, feed: Arc::new(feed) }, Inbox { news, wishes, failures })
+        let (feed, veto) = (Arc::new(feed), SharedVeto::default());
+        (Self { states, intake, status, readings, feed, veto }, Inbox { news, wishes, failures })
+    }
+
+    /// How far a validator's execution has come.
+    pub fn reached(&self) -> Reached {
+        let time = self.states.executed().map(|executed| executed.0.time).unwrap_or_default();
+        Reached { view: self.status.executed_view(), time }
+    }
+
+    /// Takes what a witness shows. It may have to check a certificate.
+    pub fn show_evidence(&self, evidence: Evidence) {
+        self.veto.show(evidence, self.reached());
     }
 
     /// Answers clients from this certified state from now on, and wakes those whose writes it settles.

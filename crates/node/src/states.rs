@@ -14,7 +14,7 @@ use troth_database::{Budget, ProveError, State};
 use troth_model::{Header, Height, Reply, Request, Timestamp, wire};
 use troth_trie::StoreError;
 
-use crate::{Anchor, Epochs, Refusal, Status, chunk::ChunkRequest};
+use crate::{Anchor, Epochs, Refusal, Status, chunk::ChunkRequest, veto::Evidence};
 use catch_up::CatchUp;
 use proof_cache::{ProofCache, Subject};
 
@@ -56,15 +56,25 @@ pub struct Newest {
     pub state: State,
     /// By tokio's clock, which the process around a node goes by. The node's own parts must use the engine's.
     pub published: Instant,
+    certificate: Vec<u8>,
     /// The header and certificate, encoded once for all replies.
     head: Vec<u8>,
     proofs: ProofCache,
 }
 
 impl Newest {
+    fn new(header: Header, certificate: &[u8], state: State, proofs: ProofCache) -> Self {
+        let head = Reply::head(&header, certificate);
+        Self { header, state, published: Instant::now(), certificate: certificate.into(), head, proofs }
+    }
+
     fn uncertified(header: &Header, state: &State) -> Self {
-        let (head, proofs) = (Reply::head(header, &[]), ProofCache::new(0));
-        Self { header: header.clone(), state: state.clone(), published: Instant::now(), head, proofs }
+        Self::new(header.clone(), &[], state.clone(), ProofCache::new(0))
+    }
+
+    /// Its header, as a witness shows that.
+    pub fn evidence(&self) -> Evidence {
+        Evidence { header: self.header.clone(), certificate: self.certificate.clone(), mirror: None }
     }
 }
 
@@ -262,8 +272,7 @@ impl States {
 
     pub(crate) fn publish(&self, header: Header, certificate: &[u8], state: State) {
         let height = header.height;
-        let head = Reply::head(&header, certificate);
-        let newest = Newest { header, state, published: Instant::now(), head, proofs: self.proofs.next() };
+        let newest = Newest::new(header, certificate, state, self.proofs.next());
         if self.newest.swap(Some(Arc::new(newest))).is_none() {
             tracing::info!(%height, "caught up, and answering");
             self.stale.store(None);
@@ -276,8 +285,7 @@ impl States {
 
     /// For a certified state that clients must not be given, because it may lack confirmed writes.
     pub fn publish_to_validators(&self, header: Header, certificate: &[u8], state: State) {
-        let (head, proofs) = (Reply::head(&header, certificate), ProofCache::new(0));
-        self.stale.store(Some(Arc::new(Newest { header, state, published: Instant::now(), head, proofs })));
+        self.stale.store(Some(Arc::new(Newest::new(header, certificate, state, ProofCache::new(0)))));
     }
 
     /// Frees that state if it is below `height`.

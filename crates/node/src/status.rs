@@ -30,6 +30,7 @@ pub struct Status {
     is_suspect: AtomicBool,
     is_replaced: AtomicBool,
     wait: ArcSwapOption<Wait>,
+    vetoed_at: ArcSwapOption<Height>,
     is_stuck: AtomicBool,
     is_outdated: AtomicBool,
     far_behind: ArcSwapOption<Position>,
@@ -108,6 +109,11 @@ impl Status {
     /// Whether that wait is a second history's, for validators that may hold later writes.
     pub fn awaits_later_data(&self) -> bool {
         self.wait().is_some_and(|wait| !wait.possible_holders.is_empty())
+    }
+
+    /// The block that a witness has shown, if this validator does not vote because it and its peers lack that.
+    pub fn vetoed_at(&self) -> Option<Height> {
+        self.vetoed_at.load().as_deref().copied()
     }
 
     /// Whether this validator has for some time neither executed a block nor heard of a new certificate.
@@ -205,6 +211,10 @@ impl Status {
 
     pub(crate) fn note_wait(&self, wait: Option<Wait>) {
         self.wait.store(wait.map(Arc::new));
+    }
+
+    pub(crate) fn note_vetoed_at(&self, height: Option<Height>) {
+        self.vetoed_at.store(height.map(Arc::new));
     }
 
     pub fn note_stuck(&self, is_stuck: bool) {

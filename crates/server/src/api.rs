@@ -11,6 +11,7 @@ pub mod monitoring;
 mod openapi;
 mod peers;
 mod signature_batches;
+mod witnesses;
 mod worker_pools;
 
 use axum::{
@@ -137,6 +138,10 @@ pub struct Status {
     #[serde(default)]
     #[schema(required)]
     pub replaced: bool,
+    /// The block that a witness has shown, if it does not vote because neither it nor any peer that answers has that.
+    #[serde(default)]
+    #[schema(required, value_type = Option<u64>)]
+    pub vetoed_at: Option<Height>,
     /// What a validator waits for in those cases, and the command by which its operator can end the wait.
     #[schema(required)]
     pub advice: Option<String>,
@@ -250,6 +255,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(followers::blocks))
         .routes(routes!(followers::epochs))
         .routes(routes!(peers::peers))
+        .routes(routes!(witnesses::witness))
         .routes(routes!(followers::time))
         .routes(routes!(followers::anchor))
         .routes(routes!(chunks::chunk))
@@ -443,6 +449,7 @@ impl Api {
             awaited: self.service.status.wait().map(|wait| wait.absent),
             awaits_later_data: self.service.status.awaits_later_data(),
             replaced: self.service.status.is_replaced(),
+            vetoed_at: self.service.status.vetoed_at(),
             advice: health::advice(&self.service),
             certificate_days_left: self.acceptor.certificate_days_left(),
             height: header.map(|header| header.height),

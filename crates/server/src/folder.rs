@@ -11,6 +11,7 @@
 //! voted/          the record of its last vote, by which it notices a restore
 //! restart         the time of its operator's word, while it calls for a new history
 //! executed        the newest block that it has executed, by which a state sync notices a fork
+//! witnessed       the newest certified header that a mirror or a witness has seen, with which it vetoes a rollback
 //! data/network-ID an empty file that names the network, as another does in data/log/
 //! data/state/     the tries
 //! data/log/       the engine's blocks, certificates and votes
@@ -42,6 +43,7 @@ pub const PID: &str = "pid";
 pub const VOTED: &str = "voted";
 pub const RESTART: &str = "restart";
 pub const EXECUTED: &str = "executed";
+pub const WITNESSED: &str = "witnessed";
 pub const DATA: &str = "data";
 pub const STATE: &str = "data/state";
 pub const LOG: &str = "data/log";

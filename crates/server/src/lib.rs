@@ -20,6 +20,7 @@ mod settings;
 mod transport;
 mod validator;
 mod vote_record;
+mod witness;
 
 pub use api::Status;
 pub use error::{BackupError, Error};
@@ -47,3 +48,4 @@ pub use transport::fuzzing as http_fuzzing;
 pub use transport::{cors, tls};
 pub use validator::process::{run, run_simulated};
 pub use vote_record::{allow_first_start, bound_liars, declare_restored, erase_from_memory, shared_memory, vouch};
+pub use witness::run_witness;

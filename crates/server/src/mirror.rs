@@ -50,6 +50,7 @@ use crate::{
     },
     settings::address::{Address, servers_here},
     transport::tls,
+    witness::Witness,
 };
 use folder::Settings;
 use follower::Follower;
@@ -143,6 +144,9 @@ impl Following<'_> {
         }
         port(api::Endpoints { service: service.clone(), roster: roster.clone(), validator: None, timing, limits });
 
+        if self.operator.is_none() {
+            phones.spawn(Witness::open(dir, roster.clone())?.run_beside(service.clone()));
+        }
         let refresh =
             async { if self.is_validator() { roster.refresh_briefly().await } else { roster.refresh().await } };
         if follow.is_empty() && until_stopped(phones, refresh, &mut stop).is_none() {

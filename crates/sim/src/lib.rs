@@ -27,6 +27,7 @@ mod storm;
 mod uplinks;
 mod watch;
 mod withholding;
+mod witness;
 
 pub use ballast::MEMBERS as LOAD_MEMBERS;
 pub use byzantine::Misbehaviour;
@@ -37,10 +38,11 @@ pub use memory::{crashes_reboot, with_reboots};
 pub use network::NetworkFault;
 pub use speed::Speed;
 pub use storm::{
-    Age, Counts, RestartRule, storm, storm_at_age, storm_of_absences, storm_of_changes, storm_of_lost_disks,
-    storm_of_noticed_restores, storm_of_rollbacks,
+    Age, Counts, RestartRule, Veto, storm, storm_at_age, storm_beside_witnesses, storm_of_absences, storm_of_changes,
+    storm_of_lost_disks, storm_of_noticed_restores, storm_of_rollbacks,
 };
 pub use watch::{LastVote, Violation};
+pub use witness::Witness;
 
 use commonware_p2p::{Receiver, Recipients, Sender, simulated::Link};
 use commonware_runtime::{

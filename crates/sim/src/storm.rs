@@ -13,6 +13,7 @@ mod clocks;
 mod faults;
 mod record;
 mod rollbacks;
+mod witnesses;
 
 use rand::{RngExt, seq::IndexedRandom};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -30,6 +31,8 @@ use changes::Changes;
 use clocks::Machines;
 use record::Record;
 pub use rollbacks::RestartRule;
+pub use witnesses::Veto;
+use witnesses::Witnesses;
 
 const STORM: Duration = Duration::from_secs(20);
 /// How soon after the storm every honest server must answer, vote, and get a write committed.
@@ -58,6 +61,7 @@ struct Storm<'a> {
     /// What is offered to Byzantine nodes that fill their blocks, and how many they have been offered.
     costly: Option<(Weight, i64)>,
     changes: Option<Changes>,
+    witnesses: Option<Witnesses>,
 }
 
 /// How long the network has run when a storm of lost disks begins.
@@ -80,6 +84,8 @@ enum Losses {
     },
     /// See [`rollbacks`].
     Rollbacks(RestartRule),
+    /// See [`witnesses`].
+    WitnessedRollbacks(Veto),
 }
 
 /// What the storm knows of one server.
@@ -129,9 +135,18 @@ pub fn storm_at_age(seed: u64, servers: usize, age: Age) -> (Counts, Hash) {
 /// The same as [`storm`], but machines reboot, and the disks that go back are one short of a quorum together with the Byzantine
 /// nodes. Those claim to be trusted, and to have seen nothing. In every third network the members keep replacing validators.
 pub fn storm_of_rollbacks(seed: u64, servers: usize, rule: RestartRule) -> (Counts, Hash) {
+    run_with_rollbacks(seed, servers, Losses::Rollbacks(rule))
+}
+
+/// The same, but beside [witnesses], and now and then a quorum's disks go back, or all.
+pub fn storm_beside_witnesses(seed: u64, servers: usize, veto: Veto) -> (Counts, Hash) {
+    run_with_rollbacks(seed, servers, Losses::WitnessedRollbacks(veto))
+}
+
+fn run_with_rollbacks(seed: u64, servers: usize, losses: Losses) -> (Counts, Hash) {
     let setup =
         if seed % 3 == 2 { Setup::governed(servers, changes::SPARES, Rules::NEWEST) } else { Setup::plain(servers) };
-    run(seed, setup, Losses::Rollbacks(rule), Some(NetworkFault::TraitorsPassForWhole), None)
+    run(seed, setup, losses, Some(NetworkFault::TraitorsPassForWhole), None)
 }
 
 fn many_losses(seed: u64, servers: usize) -> Losses {
@@ -161,10 +176,11 @@ fn run(
             age,
             costly: None,
             changes: (setup.spares > 0).then(Changes::default),
+            witnesses: if let Losses::WitnessedRollbacks(veto) = losses { Some(Witnesses::new(veto)) } else { None },
         };
         storm.begin(seed as usize).await;
         storm.rage().await;
-        if storm.lacks_restart_rule() {
+        if storm.may_fork() {
             return (storm.counts, Hash([0; 32]));
         }
         if !storm.heal().await {
@@ -243,7 +259,9 @@ impl Storm<'_> {
         if self.loses_many() {
             self.wait_for_saves().await;
         }
-        let end = self.simulation.now().after(if self.changes.is_some() || self.rolls_back_many() {
+        let end = self.simulation.now().after(if self.witnesses.is_some() {
+            3 * STORM
+        } else if self.changes.is_some() || self.rolls_back_many() {
             2 * STORM
         } else {
             STORM
@@ -253,7 +271,7 @@ impl Storm<'_> {
             let gap = Duration::from_millis(self.simulation.runtime.random_range(0..gap_max_ms));
             self.write_for(gap).await;
             self.pardon().await;
-            if !(self.rolls_back_many() && self.strike_with_rollbacks().await) {
+            if !(self.strike_beside_witnesses().await || self.rolls_back_many() && self.strike_with_rollbacks().await) {
                 self.strike().await;
             }
         }
@@ -442,7 +460,8 @@ impl Storm<'_> {
             }
         }
         Box::pin(self.keep_changing()).await;
-        if !self.lacks_restart_rule() {
+        self.let_witnesses_call();
+        if !self.may_fork() {
             assert_eq!(self.simulation.violations(), [], "an honest server signed what it must not");
         }
     }
@@ -537,9 +556,8 @@ impl Storm<'_> {
     async fn pardon(&mut self) {
         let honest = self.honest();
         for [by, banned] in self.simulation.wires.pardon().await {
-            let is_innocent = honest.contains(&banned)
-                && !self.simulation.watch().excused.contains(&banned)
-                && !self.lacks_restart_rule();
+            let is_innocent =
+                honest.contains(&banned) && !self.simulation.watch().excused.contains(&banned) && !self.may_fork();
             assert!(!(honest.contains(&by) && is_innocent), "server {by} banned the honest server {banned}");
             self.count("traitors banned");
         }

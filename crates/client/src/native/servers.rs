@@ -148,6 +148,9 @@ pub struct ServerStatus {
     /// Whether a copy of its folder has started in its place.
     #[serde(default)]
     pub replaced: bool,
+    /// The block that a witness has shown, if it does not vote because the validators lack that.
+    #[serde(default)]
+    pub vetoed_at: Option<Height>,
     /// Whole days until its TLS certificate expires, or -1 once it has.
     #[serde(default)]
     pub certificate_days_left: Option<i64>,
@@ -214,6 +217,7 @@ pub struct Abstention {
     pub awaited: Option<Vec<u16>>,
     pub awaits_later_data: bool,
     pub replaced: bool,
+    pub vetoed_at: Option<Height>,
 }
 
 impl Abstention {
@@ -221,6 +225,12 @@ impl Abstention {
     pub fn advice(&self, folder: &str) -> Option<String> {
         if self.replaced {
             return Some(Restore::ADVICE_IF_REPLACED.into());
+        }
+        if let Some(height) = self.vetoed_at {
+            return Some(format!(
+                "a witness has vetoed its start, since block {height} was confirmed and no validator that answers has it. \
+                 Delete nothing. Its log says where the missing writes are. See docs/halts.md"
+            ));
         }
         let absent = self.awaited.as_ref().filter(|absent| !absent.is_empty()).map(|absent| {
             let numbers = Vec::from_iter(absent.iter().map(u16::to_string)).join(", ");
@@ -253,9 +263,17 @@ impl Abstention {
 impl ServerStatus {
     /// See [`Abstention::advice`].
     pub fn advice_for(&self, folder: &str) -> Option<String> {
-        let Self { restore, restore_stuck, suspect, awaits_later_data, replaced, .. } = *self;
-        Abstention { restore, restore_stuck, suspect, awaits_later_data, replaced, awaited: self.awaited.clone() }
-            .advice(folder)
+        let Self { restore, restore_stuck, suspect, awaits_later_data, replaced, vetoed_at, .. } = *self;
+        Abstention {
+            restore,
+            restore_stuck,
+            suspect,
+            awaits_later_data,
+            replaced,
+            vetoed_at,
+            awaited: self.awaited.clone(),
+        }
+        .advice(folder)
     }
 
     /// Returns what to tell an operator about a certificate with so many days left, if that is under two weeks.

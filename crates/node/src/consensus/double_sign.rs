@@ -14,6 +14,7 @@ pub mod recovery_votes;
 pub mod rejoin;
 pub mod rejoin_check;
 pub mod restart_rule;
+pub mod veto_keeper;
 pub mod vote_record;
 pub mod vote_store;
 pub mod vote_tracker;

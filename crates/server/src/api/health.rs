@@ -43,9 +43,10 @@ pub async fn process_readyz() -> Verdict {
     SERVING.lock().upgrade().map_or_else(not_serving, |api| explain_readiness(&api.service))
 }
 
-/// A wait for absent validators is the cause of whatever else is wrong.
+/// A veto, or a wait for absent validators, is the cause of whatever else is wrong.
 fn explain_readiness(service: &Service) -> Verdict {
-    let wait = service.status.wait().and_then(|_| advice(service));
+    let is_waiting = service.status.wait().is_some() || service.status.vetoed_at().is_some();
+    let wait = advice(service).filter(|_| is_waiting);
     verdict(readiness(service).map_err(|reason| wait.as_deref().unwrap_or(reason)))
 }
 
@@ -58,6 +59,7 @@ pub(super) fn advice(Service { status, .. }: &Service) -> Option<String> {
         restore: status.restore(),
         restore_stuck: status.is_stuck(),
         suspect: status.is_suspect(),
+        vetoed_at: status.vetoed_at(),
         awaited,
     }
     .advice("FOLDER")

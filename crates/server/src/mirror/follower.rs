@@ -1,7 +1,10 @@
 //! Executes final blocks as a voter would, answers from their states, and saves those.
 
 use futures::{FutureExt, future::BoxFuture};
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout},
+};
 use troth_client::Servers;
 use troth_database::Database;
 use troth_model::{EpochConfig, Header, Height, History, PublicKey, Restart, Timestamp};
@@ -82,9 +85,19 @@ impl Follower {
         let (mut saved_at, mut unsaved_blocks, mut ahead) = (Instant::now(), 0, None);
         let mut priority = Priority::default();
         // A run never goes past the end of an epoch.
-        while self.opening_certificate(last.header()).is_none()
-            && let Some(Run { blocks, last_header, newest, .. }) = runs.recv().await
-        {
+        while self.opening_certificate(last.header()).is_none() {
+            let run = match timeout(millis(self.timing.save_interval_ms), runs.recv()).await {
+                Ok(run) => run,
+                // The chain has halted, and its last blocks may be on no other disk.
+                Err(_) => {
+                    if std::mem::take(&mut unsaved_blocks) > 0 {
+                        self.begin_save(saving).await?;
+                    }
+                    saving.finish().await?;
+                    continue;
+                }
+            };
+            let Some(Run { blocks, last_header, newest, .. }) = run else { break };
             self.service.states.epochs.catch_up_with(&self.upstreams.signature_cache().trust());
             for block in &blocks {
                 if let Err(fork) =

@@ -5,7 +5,7 @@ use commonware_utils::probability;
 use rand::RngExt;
 use std::{sync::Arc, time::Duration};
 
-use super::{super::LogFault, Condition, Disk, Losses, RestartRule, Storm};
+use super::{super::LogFault, Condition, Disk, Losses, Storm};
 use crate::network::USUAL_LINK;
 
 /// How wrong any number of clocks can be at once.
@@ -124,7 +124,7 @@ impl Storm<'_> {
             - honest.iter().filter(is_sound).count();
         let faulty_max = match self.losses {
             Losses::Many { whole_min } => self.servers.len() - whole_min,
-            Losses::Unnoticed | Losses::Noticed | Losses::Rollbacks(_) => self.faults(),
+            Losses::Unnoticed | Losses::Noticed | Losses::Rollbacks(_) | Losses::WitnessedRollbacks(_) => self.faults(),
         };
         let may_forget = honest.contains(&server) && faulty <= faulty_max;
         let Condition { may_go_back, backup, .. } = &self.servers[server];
@@ -148,7 +148,7 @@ impl Storm<'_> {
     /// By a kill, which loses no write, or by a power loss, which loses or tears those not synced.
     pub(super) async fn stop(&mut self, servers: &[usize]) {
         let kept = self.draw(&[0.0, 0.5, 0.999, 1.0]);
-        if self.losses == Losses::Rollbacks(RestartRule::Kept) && self.simulation.runtime.random_bool(0.7) {
+        if self.rolls_back_many() && !self.lacks_restart_rule() && self.simulation.runtime.random_bool(0.7) {
             self.count("reboots");
             self.simulation.cut_power(servers, kept).await;
         } else {

@@ -57,9 +57,9 @@ impl Record {
     /// Takes the header that `server` now answers under.
     pub fn observe(&mut self, simulation: &Simulation, server: usize, header: &Header) {
         let floor = self.floors.insert(server, header.height).expect("the server was started");
-        assert!(header.height >= floor, "server {server} answers at {}, having to be at {floor}", header.height);
         let (known, _) = self.headers.entry(header.height).or_insert_with(|| (header.clone(), simulation.now()));
         assert_eq!(known, header, "two headers at one height");
+        assert!(header.height >= floor, "server {server} answers at {}, having to be at {floor}", header.height);
         assert!(header.time.since(simulation.now()) <= DATE_ERROR_MAX, "a block from the future is final: {header:?}");
 
         if header.height > floor {

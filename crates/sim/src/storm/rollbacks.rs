@@ -19,10 +19,14 @@ pub enum RestartRule {
 
 impl Storm<'_> {
     pub(super) fn rolls_back_many(&self) -> bool {
-        matches!(self.losses, Losses::Rollbacks(_))
+        matches!(self.losses, Losses::Rollbacks(_) | Losses::WitnessedRollbacks(_))
     }
 
     /// Honest servers then vote twice, and only a fork ends the storm.
+    pub(super) fn may_fork(&self) -> bool {
+        self.lacks_restart_rule() || self.lacks_veto()
+    }
+
     pub(super) fn lacks_restart_rule(&self) -> bool {
         self.losses == Losses::Rollbacks(RestartRule::TakenOut)
     }

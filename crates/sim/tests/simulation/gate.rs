@@ -189,6 +189,8 @@ pub fn a_restart_of_all_does_not_wait_for_the_chain_to_move() {
             simulation.start(server).await;
         }
         until_vote(simulation, 0, |vote| vote > last).await;
-        assert!(simulation.now().since(restarted) < 2 * SECOND, "it waited until its patience ran out");
+        let listening = if troth_sim::crashes_reboot() { troth_node::veto::LISTENING_TIME } else { Duration::ZERO };
+        let waited = simulation.now().since(restarted).checked_sub(listening).expect("suspects listen for witnesses");
+        assert!(waited < 2 * SECOND, "it waited until its patience ran out");
     });
 }

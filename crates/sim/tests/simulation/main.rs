@@ -26,6 +26,7 @@ mod storms;
 mod strict;
 mod timeouts;
 mod twins;
+mod witnesses;
 
 use std::time::Duration;
 use troth_model::{Ending, Header, Height, Receipt, SignedTransaction, Timestamp};

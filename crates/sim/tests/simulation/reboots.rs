@@ -2,6 +2,7 @@
 
 use crate::{SECOND, assert_kept, commit, known_issues::commits_within};
 use std::{collections::BTreeSet, ops::Range, time::Duration};
+use troth_node::veto::LISTENING_TIME;
 use troth_sim::{LastVote, LogFault, NetworkFault, Simulation};
 
 const MOMENT: Duration = Duration::from_millis(1);
@@ -86,9 +87,14 @@ fn the_chain_resumes_after_a_power_cut_on_all_at_any_moment_of_a_view() {
     }
 }
 
+/// The servers first ask each other, and then, once they have listened for witnesses, end the views from which they abstain.
+fn moments_of_a_recovery() -> impl Iterator<Item = u32> {
+    (0..1200).step_by(60).flat_map(|ms| [ms, LISTENING_TIME.as_millis() as u32 + ms])
+}
+
 #[test]
 fn so_it_does_after_another_at_any_moment_of_that_recovery() {
-    for ms in (0..1200).step_by(60) {
+    for ms in moments_of_a_recovery() {
         Simulation::run(42, 4, async |simulation| {
             let confirmed = commit(simulation, 0, 1).await;
             reboot(simulation, 0..4).await;
@@ -194,7 +200,7 @@ fn a_suspect_abstains_from_the_second_view_after_its_peers_newest_certificate() 
 /// Neither their promises nor the seconds that their peers show them may keep the three silent.
 #[test]
 fn vouching_ends_the_wait_for_a_server_that_dies_at_any_moment_of_that_recovery() {
-    for ms in (0..1200).step_by(60) {
+    for ms in moments_of_a_recovery() {
         Simulation::run(43, 4, async |simulation| {
             commit(simulation, 0, 1).await;
             reboot(simulation, 0..4).await;

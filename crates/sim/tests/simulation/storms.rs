@@ -12,8 +12,8 @@ use tracing_subscriber::{
     fmt::{format::Writer, time::FormatTime},
 };
 use troth_sim::{
-    Age, Counts, Misbehaviour, NetworkFault, RestartRule, storm, storm_at_age, storm_of_absences, storm_of_changes,
-    storm_of_lost_disks, storm_of_noticed_restores, storm_of_rollbacks,
+    Age, Counts, Misbehaviour, NetworkFault, RestartRule, Veto, storm, storm_at_age, storm_beside_witnesses,
+    storm_of_absences, storm_of_changes, storm_of_lost_disks, storm_of_noticed_restores, storm_of_rollbacks,
 };
 
 const STORMS_AT_ONCE: usize = 8;
@@ -106,6 +106,16 @@ fn with_rollbacks_and_reboots_among_12() {
     weather("with_rollbacks_and_reboots_among_12", 4, |seed| storm_of_rollbacks(seed, 12, RestartRule::Kept).0);
 }
 
+#[test]
+fn beside_witnesses_among_4() {
+    weather("beside_witnesses_among_4", 18, |seed| storm_beside_witnesses(seed, 4, Veto::Kept).0);
+}
+
+#[test]
+fn beside_witnesses_among_12() {
+    weather("beside_witnesses_among_12", 3, |seed| storm_beside_witnesses(seed, 12, Veto::Kept).0);
+}
+
 /// In these storms a validator loses its state before the first block, and the rebooted others wait for it.
 #[test]
 fn a_state_that_is_lost_before_the_first_block_is_fetched() {
@@ -130,9 +140,9 @@ fn validators_of_an_earlier_epoch_take_the_only_state_that_is_offered() {
 }
 
 /// Without `TROTH_SEEDS` it stops at the first fork. With that, it prints how many of those storms fork.
-fn assert_forks_without_the_restart_rule(servers: usize) {
+fn assert_forks(storm: fn(u64) -> Counts) {
     let forks = |&seed: &u64| {
-        let failure = panic::catch_unwind(|| storm_of_rollbacks(seed, servers, RestartRule::TakenOut)).err();
+        let failure = panic::catch_unwind(|| storm(seed)).err();
         failure.is_some_and(|cause| {
             cause.downcast_ref().is_some_and(|text: &String| text.contains("two headers at one height"))
         })
@@ -145,12 +155,22 @@ fn assert_forks_without_the_restart_rule(servers: usize) {
 
 #[test]
 fn fork_4_servers_without_the_restart_rule() {
-    assert_forks_without_the_restart_rule(4);
+    assert_forks(|seed| storm_of_rollbacks(seed, 4, RestartRule::TakenOut).0);
 }
 
 #[test]
 fn fork_12_servers_without_the_restart_rule() {
-    assert_forks_without_the_restart_rule(12);
+    assert_forks(|seed| storm_of_rollbacks(seed, 12, RestartRule::TakenOut).0);
+}
+
+#[test]
+fn fork_4_servers_without_the_veto() {
+    assert_forks(|seed| storm_beside_witnesses(seed, 4, Veto::TakenOut).0);
+}
+
+#[test]
+fn fork_12_servers_without_the_veto() {
+    assert_forks(|seed| storm_beside_witnesses(seed, 12, Veto::TakenOut).0);
 }
 
 #[test]
@@ -195,6 +215,10 @@ fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
         for what in
             ["joins", "drops", "moves", "crashes at a boundary", "ends with a validator that has missed 3 epochs"]
         {
+            assert!(counts.contains_key(what), "these storms had no {what}");
+        }
+    } else if count >= 16 && test.starts_with("beside_witnesses") {
+        for what in ["rollbacks beyond the bound", "vetoes", "the witness is absent"] {
             assert!(counts.contains_key(what), "these storms had no {what}");
         }
     } else if count >= 40 {

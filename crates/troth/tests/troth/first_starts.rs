@@ -74,7 +74,7 @@ fn kills_during_the_first_start_leave_no_need_for_a_command() {
 }
 
 /// `script` runs once the keys are made, and before the founding. The chain has begun, and its servers have stopped.
-fn founded_by_parties(script: &str) -> Site {
+pub fn founded_by_parties(script: &str) -> Site {
     let mut site = Site::new();
     let new_key = |name: &str| site.run(&["key", "new", &format!("{name}.key")]).stdout;
     let server = |n: u16| format!("server 127.0.0.1:{} {}", site.ports.first() + n, new_key(&n.to_string()));
@@ -91,7 +91,7 @@ fn founded_by_parties(script: &str) -> Site {
 }
 
 /// Returns whether each server may start without a further command.
-fn join_all(site: &Site) -> [bool; 4] {
+pub fn join_all(site: &Site) -> [bool; 4] {
     [0, 1, 2, 3].map(|n| {
         let (folder, key) = (format!("net/server-{n}"), format!("{n}.key"));
         let join = ["cluster", "join", &folder, "--network", "net/network.json", "--key", &key];

@@ -116,4 +116,5 @@ mod versions;
 #[cfg(target_os = "linux")]
 mod volumes;
 mod watch;
+mod witnesses;
 mod writes;

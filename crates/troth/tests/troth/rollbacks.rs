@@ -10,16 +10,16 @@ use serde_json::json;
 use std::{fs, ops::Range};
 
 /// The servers must be stopped.
-fn take_snapshots(site: &Site, servers: Range<usize>) {
+pub fn take_snapshots(site: &Site, servers: Range<usize>) {
     servers.for_each(|n| shell(site, &format!("cp -a net/server-{n} snapshot-{n}")));
 }
 
 /// A disk that is rolled back keeps its inode numbers and birth times. So does the mark here, which only gets its old name back.
-fn roll_back(site: &Site, servers: Range<usize>) {
+pub fn roll_back(site: &Site, servers: Range<usize>) {
     for n in servers {
         let script = format!(
             "old=$PWD/snapshot-{n}; cd net/server-{n}; rm -r data executed; cp -a $old/data $old/executed .
-             mv voted/[0-9]* voted/$(basename $old/voted/[0-9]*)"
+             mv voted/*-*-*-*-* voted/$(basename $old/voted/[0-9]*)"
         );
         shell(site, &script);
     }

@@ -11,7 +11,7 @@ use commonware_storage::{
 use commonware_utils::sequence::U64;
 use std::collections::BTreeMap;
 
-pub async fn save<R: Context, V: Codec + Copy>(
+pub async fn save<R: Context, V: Codec + Clone>(
     mut file: Metadata<R, U64, V>,
     values: &BTreeMap<u64, V>,
 ) -> Result<Metadata<R, U64, V>, Error> {
@@ -19,8 +19,8 @@ pub async fn save<R: Context, V: Codec + Copy>(
         return Ok(file);
     }
     for _ in 0..2 {
-        for (&key, &value) in values {
-            file.put(U64::new(key), value);
+        for (&key, value) in values {
+            file.put(U64::new(key), value.clone());
         }
         file = file.sync().await?;
     }

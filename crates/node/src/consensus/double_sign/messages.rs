@@ -3,13 +3,14 @@
 use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::IoBuf;
+use troth_model::wire;
 
 use super::{
     incarnations::Incarnation,
     restart_rule::Standing,
     vote_tracker::{LastVotes, Nullify},
 };
-use crate::consensus::Scheme;
+use crate::{consensus::Scheme, veto::VetoRecord};
 
 const QUESTION: u8 = 0;
 /// Its flag says whether the sender is trusted and votes. Earlier releases set that flag whenever they vote.
@@ -22,6 +23,8 @@ const GRANT: u8 = 6;
 /// Earlier releases ignore this tag and the next.
 const WHOLE_ANSWER: u8 = 7;
 const PROMISE: u8 = 8;
+/// Releases up to 0.2.1 ignore this tag.
+const VETO: u8 = 120;
 
 /// On the wire each is a number and a tag, and then the rest.
 pub enum Message {
@@ -41,6 +44,8 @@ pub enum Message {
     Renewal(u64),
     /// The sender's newest certified view, the nonce if it was asked, and the recipient's highest incarnation that it has saved.
     Grant(u64, Option<u64>, Option<Incarnation>),
+    /// See [`crate::veto`]. It goes before each answer. Its number is 0.
+    Veto(Box<VetoRecord>),
 }
 
 impl Message {
@@ -57,6 +62,7 @@ impl Message {
             Self::Reminder(own, held) => (0u64, REMINDER, own, held).encode(),
             Self::Renewal(nonce) => (nonce, RENEWAL).encode(),
             Self::Grant(view, nonce, held) => (view, GRANT, nonce, held).encode(),
+            Self::Veto(record) => wire::encode(&(0u64, VETO, record)).into(),
         };
         bytes.into()
     }
@@ -87,6 +93,7 @@ impl Message {
                 let (nonce, held) = <(Option<u64>, Option<Incarnation>)>::decode_cfg(rest, &((), incarnation)).ok()?;
                 Self::Grant(number, nonce, held)
             }
+            VETO => Self::Veto(VetoRecord::decode(rest.as_ref()).ok()?.into()),
             _ => return None,
         })
     }

@@ -21,9 +21,10 @@ use super::{
     lease::Lease,
     messages::Message,
     promises::Promises,
-    rejoin_check::{Decision, RejoinCheck},
+    rejoin_check::{Decision, RejoinCheck, view_of},
     restart_rule::Standing,
-    vote_tracker::{Certificate, VoteTracker},
+    veto_keeper::VetoKeeper,
+    vote_tracker::{Certificate, Finalization, VoteTracker},
     wait_report::WaitReport,
 };
 use crate::{
@@ -82,7 +83,7 @@ impl Rejoin {
         mut runtime: Context<impl Engine, impl Machine>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
         mut to_engines: impl Sender<PublicKey = PeerKey>,
-        rejoin_check: RejoinCheck,
+        (rejoin_check, mut veto): (RejoinCheck, VetoKeeper<impl Runtime>),
         decide: oneshot::Sender<Decision>,
         fence: Arc<Fence<impl Engine, impl Machine>>,
     ) {
@@ -107,8 +108,17 @@ impl Rejoin {
                     if let Some((rejoin_check, _)) = &mut asking && rejoin_check.begins_again() {
                         this_start = runtime.random();
                     }
-                    match asking.take_if(|(rejoin_check, _)| rejoin_check.is_over(now, self.orderer.logged_view(), executed)) {
-                        Some((rejoin_check, decide)) => drop(decide.send(rejoin_check.decide())), // The server may be stopping.
+                    let is_allowed = match &mut asking {
+                        Some((rejoin_check, _)) => veto.allows(rejoin_check).await,
+                        None => false,
+                    };
+                    match asking.take_if(|(rejoin_check, _)| is_allowed && rejoin_check.is_over(now, self.orderer.logged_view(), executed)) {
+                        Some((rejoin_check, decide)) => {
+                            if rejoin_check.is_second_history() {
+                                veto.note_restart().await;
+                            }
+                            drop(decide.send(rejoin_check.decide())); // The server may be stopping.
+                        }
                         None => drop(to_peers.send(Recipients::All, Message::Question(this_start).encode(), true)),
                     }
                     wait_report.update(asking.as_ref().and_then(|(rejoin_check, _)| rejoin_check.wait()), now);
@@ -138,6 +148,10 @@ impl Rejoin {
             let Some(number) = self.scheme.participants().index(&peer) else { continue };
             match (Message::decode(message, &self.scheme), &mut asking) {
                 (Some(Message::Question(start)), _) => {
+                    if let Some(record) = veto.record_for_peers() {
+                        to_peers.send(Recipients::One(peer.clone()), Message::Veto(record.into()).encode(), true);
+                    }
+                    self.recall_from_log(&mut recalled).await;
                     // These come first, so that the testimony reaches as far as any vote that this server has lost, and
                     // any grant that it sent before it saved that incarnation.
                     let held = self.incarnations.saved(number);
@@ -170,7 +184,7 @@ impl Rejoin {
                     let certified_view = last_votes.0.as_ref().map_or(0, |highest| highest.view().get());
                     rejoin_check.hear(number, *last_votes, standing, &mut runtime);
                     self.lease.hear_answer(number, certified_view);
-                    recalled = rejoin_check.finalized().cloned();
+                    recalled = recalled.into_iter().chain(rejoin_check.finalized().cloned()).max_by_key(Viewable::view);
                     // The log syncs each certificate before it reads any block that it has fetched. On a slow disk, a
                     // stream of them would keep it from ever storing one.
                     let has_room = self.orderer.logged_view() >= followed_view || runtime.current() >= follow_anyway_at;
@@ -199,8 +213,18 @@ impl Rejoin {
                 }
                 (Some(Message::Promise(view, standing)), _) => self.promises.hear_promise(number, view, standing),
                 (Some(Message::Second(vote)), _) => self.promises.hear_second(number, vote),
+                (Some(Message::Veto(record)), _) => veto.hear(number, *record),
                 _ => {}
             }
+        }
+    }
+
+    /// A power cut can take a finalization from the journal and leave it in the log. A peer that is vetoed runs no engine, so it
+    /// hears of that block only in an answer.
+    async fn recall_from_log(&self, recalled: &mut Option<Finalization>) {
+        if self.status.executed_view() > view_of(recalled.as_ref()).max(self.vote_tracker.final_view()) {
+            *recalled =
+                recalled.take().into_iter().chain(self.log.newest_finalization().await).max_by_key(Viewable::view);
         }
     }
 }

@@ -239,6 +239,27 @@ impl RejoinCheck {
         self.finalized.as_ref()
     }
 
+    pub fn final_view(&self) -> u64 {
+        view_of(self.finalized())
+    }
+
+    pub fn is_second_history(&self) -> bool {
+        self.second_history.is_some()
+    }
+
+    pub fn trusted_peers(&self) -> usize {
+        self.rule.shortfall(Standing::Whole, &self.witnesses).trusted
+    }
+
+    pub fn hears_enough_peers(&self, now: SystemTime) -> bool {
+        self.answers.values().filter(|answer| now < answer.time + ANSWER_LIFE).count() >= self.answers_needed()
+    }
+
+    /// Takes M from the answers so far, since a peer that first answered from an old disk may have got its newest back.
+    pub fn note_returned_data(&mut self) {
+        (self.first_highest_view, self.first_final_view) = (self.highest_view, self.final_view());
+    }
+
     pub fn hear(&mut self, peer: Participant, last_votes: LastVotes, standing: Standing, runtime: &mut impl Runtime) {
         let (before, time) = (self.highest_view, runtime.current());
         self.weigh(last_votes, runtime);
@@ -449,8 +470,7 @@ impl RejoinCheck {
 
     /// The view of the final block that it must still execute, if enough peers are in reach that one should supply it.
     pub fn awaited_block(&self, now: SystemTime, executed: u64) -> Option<u64> {
-        let fresh = self.answers.values().filter(|answer| now < answer.time + ANSWER_LIFE).count();
-        (fresh >= self.answers_needed() && executed < self.first_final_view).then_some(self.first_final_view)
+        (self.hears_enough_peers(now) && executed < self.first_final_view).then_some(self.first_final_view)
     }
 
     pub fn decide(self) -> Decision {

@@ -1,0 +1,158 @@
+//! The disk, the log and the status around a validator's [`Veto`].
+
+use commonware_codec::RangeCfg;
+use commonware_storage::metadata::{self, Metadata};
+use commonware_utils::{Participant, sequence::U64};
+use std::time::{Duration, SystemTime};
+use troth_model::wire;
+
+use super::{both_copies, rejoin_check::RejoinCheck};
+use crate::{
+    Epoch, Runtime, Service, now,
+    runtime::elapsed,
+    veto::{Evidence, Objection, Reached, Situation, Verdict, Veto, VetoRecord},
+};
+
+/// A shorter veto is part of an ordinary start, in which a witness was quicker than the peers.
+const REPORT_AFTER: Duration = Duration::from_secs(2);
+const LOG_EVERY: Duration = Duration::from_secs(10);
+const KEY: u64 = 0;
+
+pub struct VetoKeeper<R> {
+    runtime: R,
+    /// Its files exist only once there has been something to save.
+    partition: String,
+    service: Service,
+    began: SystemTime,
+    saved: VetoRecord,
+    is_vetoed: bool,
+    /// When the present veto is next to be logged.
+    log_at: Option<SystemTime>,
+}
+
+impl<R: Runtime> VetoKeeper<R> {
+    /// Begins to take evidence for `epoch`, first of all what an earlier start has saved.
+    pub async fn open(runtime: R, partition: String, epoch: &Epoch, service: Service) -> Self {
+        let veto = Veto::new(epoch.number(), epoch.committee().faults(), now(&runtime));
+        service.veto.begin_epoch(veto, epoch.validators());
+        service.status.note_vetoed_at(None);
+        let (began, saved) = (runtime.current(), VetoRecord::default());
+        let mut keeper = Self { runtime, partition, service, began, saved, is_vetoed: false, log_at: None };
+        if keeper.runtime.scan(&keeper.partition).await.is_ok() {
+            keeper.recall().await;
+        }
+        keeper
+    }
+
+    /// Witnesses and peers repeat their evidence, so a record that cannot be read stops nothing.
+    async fn recall(&mut self) {
+        match self.file().await {
+            Ok(file) => {
+                let record = file.get(&U64::new(KEY)).and_then(|bytes| VetoRecord::decode(bytes).ok());
+                self.saved = record.unwrap_or_default();
+            }
+            Err(cause) => {
+                tracing::warn!("the record of a witness's veto cannot be read, and is dropped: {cause}");
+                drop(self.runtime.remove(&self.partition, None).await);
+            }
+        }
+        let VetoRecord { evidence, restarted_at } = self.saved.clone();
+        restarted_at.into_iter().for_each(|at| self.service.veto.with(|veto| veto.note_restart(at)));
+        evidence.into_iter().for_each(|evidence| self.service.show_evidence(evidence));
+    }
+
+    async fn file(&self) -> Result<Metadata<R, U64, Vec<u8>>, metadata::Error> {
+        let codec_config = (RangeCfg::from(..=Evidence::BYTES_MAX), ());
+        Metadata::init(self.runtime.child("file"), metadata::Config { partition: self.partition.clone(), codec_config })
+            .await
+    }
+
+    /// What a peer that has just started must be told, if anything.
+    pub fn record_for_peers(&self) -> Option<VetoRecord> {
+        let record = self.service.veto.with(|veto| veto.record(self.service.reached()));
+        Some(record).filter(|record| *record != VetoRecord::default())
+    }
+
+    pub fn hear(&self, peer: Participant, VetoRecord { evidence, restarted_at }: VetoRecord) {
+        restarted_at.into_iter().for_each(|at| self.service.veto.with(|veto| veto.hear_of_restart(peer.get(), at)));
+        evidence.into_iter().for_each(|evidence| self.service.show_evidence(evidence));
+    }
+
+    /// Whether the veto lets the validator vote. Call it regularly until the engine starts.
+    pub async fn allows(&mut self, check: &mut RejoinCheck) -> bool {
+        let executed = self.service.reached();
+        let situation = Situation {
+            reached: Reached { view: executed.view.max(check.final_view()), ..executed },
+            is_suspect: check.is_suspect(),
+            has_word: check.is_second_history(),
+            trusted_peers: check.trusted_peers(),
+            listened: elapsed(&self.runtime, self.began),
+        };
+        let verdict = self.service.veto.with(|veto| veto.verdict(situation));
+        let objection = if let Verdict::Vetoed(objection) = &verdict { Some(&**objection) } else { None };
+        if std::mem::replace(&mut self.is_vetoed, objection.is_some()) && objection.is_none() {
+            check.note_returned_data();
+        }
+        self.report(objection.filter(|_| check.hears_enough_peers(self.runtime.current())));
+        self.save(objection.map(|objection| objection.evidence.clone())).await;
+        verdict == Verdict::MayVote
+    }
+
+    /// Gives up all blocks that the validator lacks, as it begins a second history.
+    pub async fn note_restart(&mut self) {
+        if let Some(Objection { evidence, .. }) =
+            self.service.veto.with(|veto| veto.objection(self.service.reached()).cloned())
+        {
+            tracing::warn!("the second history gives up block {}, which a witness has shown", evidence.header.height);
+        }
+        self.service.veto.with(|veto| veto.note_restart(now(&self.runtime)));
+        self.save(None).await;
+    }
+
+    /// Evidence that has been saved stays so, since the peer that has answered it may be gone at the next start.
+    async fn save(&mut self, evidence: Option<Evidence>) {
+        let restarted_at = self.service.veto.with(|veto| veto.record(self.service.reached()).restarted_at);
+        let record = VetoRecord { evidence: evidence.or_else(|| self.saved.evidence.clone()), restarted_at };
+        if record != self.saved {
+            let values = [(KEY, wire::encode(&record))].into();
+            if let Err(cause) = async { both_copies::save(self.file().await?, &values).await }.await {
+                tracing::warn!("the record of a witness's veto cannot be saved: {cause}");
+            }
+            self.saved = record;
+        }
+    }
+
+    fn report(&mut self, objection: Option<&Objection>) {
+        let (now, status) = (self.runtime.current(), &self.service.status);
+        let Some(objection) = objection else {
+            self.log_at = None;
+            // A veto also goes unreported while too few peers answer, but then it has not ended.
+            if !self.is_vetoed && status.vetoed_at().is_some() {
+                tracing::info!("the witness's veto has ended");
+                status.note_vetoed_at(None);
+            }
+            return;
+        };
+        if now >= *self.log_at.get_or_insert(now + REPORT_AFTER) {
+            self.log_at = Some(now + LOG_EVERY);
+            tracing::error!("{}", self.explain(objection));
+            status.note_vetoed_at(Some(objection.evidence.header.height));
+        }
+    }
+
+    fn explain(&self, Objection { evidence: Evidence { header, mirror, .. }, signers }: &Objection) -> String {
+        let own = self.service.states.executed().map(|executed| executed.0.height).unwrap_or_default();
+        let mirror = match mirror {
+            Some(name) => format!("The mirror that calls itself {name:?} says that it has them too"),
+            None => "Any mirror that has reached that block has them too".into(),
+        };
+        format!(
+            "a witness has vetoed this start. It shows that block {} was confirmed, but this server has only reached block \
+             {own}, and no peer that answers has the rest. Disks have probably been rolled back. Delete nothing. The missing \
+             writes were on the disks of the validators {signers:?}. {mirror}. Start one of those validators from its newest \
+             disk, and the veto ends by itself. If none is left, rebuild from a mirror's data with `troth disk rebuild`. To \
+             give the writes up, run `troth disk vouch --despite-lost-votes`. See docs/halts.md",
+            header.height
+        )
+    }
+}

@@ -1,0 +1,56 @@
+//! Where witnesses show their newest header, and learn of a later one.
+
+use axum::{Extension, body::Body, extract::State};
+use std::{sync::Arc, time::Duration};
+use troth_model::{Malformed, wire};
+use troth_node::veto::Evidence;
+
+use super::{
+    Admission, Api, Refused,
+    openapi::{BINARY, Binary},
+    read,
+};
+use crate::witness::WitnessReply;
+
+/// A validator that has had a new header within this time is in a running chain, which no witness can stop.
+const RUNNING: Duration = Duration::from_secs(2);
+
+/// Show a certified header, and get this server's newest
+///
+/// A validator that has just started does not vote while it and its peers lack that header's block. Anyone may call this, and
+/// a server answers even before it has caught up.
+#[utoipa::path(
+    post,
+    path = "/v1/witness",
+    request_body(description = "An optional `Evidence`: section 10 of docs/protocol.md", content = Binary, content_type = BINARY),
+    responses(
+        (status = OK, description = "A `WitnessReply`: section 10 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refused
+    )
+)]
+pub async fn witness(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+    body: Body,
+) -> Result<Vec<u8>, Refused> {
+    let (body, service) = (read(body, Evidence::BYTES_MAX).await?, &api.service);
+    let is_running = service.states.newest().is_ok_and(|newest| newest.published.elapsed() < RUNNING);
+    if let Some(evidence) = decode(&body)?.filter(|shown| !is_running && service.veto.is_news(shown, service.reached()))
+    {
+        let service = service.clone();
+        let check = move || {
+            service.show_evidence(evidence);
+            Ok(())
+        };
+        api.worker_pools.run_costly(&admission.caller, check).await?;
+    }
+    Ok(wire::encode(&WitnessReply {
+        epoch: service.veto.epoch(),
+        is_vetoed: service.status.vetoed_at().is_some(),
+        newest: service.states.certified().ok().map(|newest| newest.evidence()),
+    }))
+}
+
+fn decode(body: &[u8]) -> Result<Option<Evidence>, Malformed> {
+    wire::decode(body, Evidence::BYTES_MAX, "evidence of a witness")
+}

@@ -1,0 +1,18 @@
+# Runs a witness of the network whose network.json is $TROTH_NETWORK. See docs/deploying.md.
+
+name: troth-witness
+
+services:
+  witness:
+    build:
+      context: ../..
+      dockerfile: examples/deploy/Dockerfile
+    command: [witness, /home/troth/witness, --network, /network.json]
+    volumes:
+      - ${TROTH_NETWORK:?give the path of network.json}:/network.json:ro
+      - home:/home/troth
+    restart: unless-stopped
+    cap_drop: [ALL]
+
+volumes:
+  home:
