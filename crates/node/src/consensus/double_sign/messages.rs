@@ -13,14 +13,13 @@ use super::{
 use crate::{consensus::Scheme, veto::VetoRecord};
 
 const QUESTION: u8 = 0;
-/// Its flag says whether the sender is trusted and votes. Earlier releases set that flag whenever they vote.
+/// Its flag says whether the sender is trusted and votes.
 const ANSWER: u8 = 1;
 const SECOND: u8 = 2;
 const INCARNATION: u8 = 3;
 const REMINDER: u8 = 4;
 const RENEWAL: u8 = 5;
 const GRANT: u8 = 6;
-/// Earlier releases ignore this tag and the next.
 const WHOLE_ANSWER: u8 = 7;
 const PROMISE: u8 = 8;
 /// Releases up to 0.2.1 ignore this tag.

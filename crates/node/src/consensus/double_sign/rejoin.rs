@@ -163,12 +163,8 @@ impl Rejoin {
                     last_votes.1 = known.max_by_key(|finalization| finalization.view()).cloned();
                     // An answer also serves as a grant, for which the order is the opposite. The peer will ask again.
                     if held == self.incarnations.saved(number) {
-                        // An earlier release cannot read the answer of a whole disk, so the same goes out with a lower standing too.
-                        let for_earlier_releases = (standing == Standing::Whole).then_some(Standing::Restored);
-                        for standing in [standing].into_iter().chain(for_earlier_releases) {
-                            let answer = Message::Answer(start, last_votes.clone(), standing, held);
-                            to_peers.send(Recipients::One(peer.clone()), answer.encode(), true);
-                        }
+                        let answer = Message::Answer(start, last_votes, standing, held);
+                        to_peers.send(Recipients::One(peer), answer.encode(), true);
                     }
                 }
                 (Some(Message::Answer(start, last_votes, standing, held)), Some((rejoin_check, _)))

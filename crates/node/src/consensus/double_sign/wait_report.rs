@@ -61,9 +61,7 @@ impl WaitReport {
             (false, true) => {
                 format!("It waits for the validators {absent:?}, but too few disks are whole even with theirs")
             }
-            (false, false) => format!(
-                "It waits for the validators {absent:?}. Start those that are down, and upgrade any that run an earlier release"
-            ),
+            (false, false) => format!("It waits for the validators {absent:?}. Start those that are down"),
         };
         if self.status.is_suspect() && self.status.restore().is_none() {
             return format!(
