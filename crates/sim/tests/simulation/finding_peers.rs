@@ -63,6 +63,32 @@ fn a_laggard_that_is_pulling_blocks_also_asks_a_newcomer_that_starts_later() {
     });
 }
 
+/// Server 3 has missed two epochs, and the disks of servers 0 and 2 go back as far. Only the newcomer is in the newest.
+#[test]
+fn validators_that_are_two_epochs_back_take_the_only_state_that_is_offered() {
+    Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
+        start_hosts(simulation, 0..4).await;
+        commit(simulation, 0, 50).await;
+        simulation.kill(3).await;
+        let old_disks = [0, 2].map(|server| (server, simulation.backup(server)));
+        end_epoch(simulation, &[4], &[1]).await;
+        end_epoch(simulation, &[], &[]).await;
+        let confirmed = commit(simulation, 0, 51).await;
+        simulation.wait(SECOND).await;
+        simulation.cut_power(&[0, 1, 2], 1.0).await;
+        old_disks.into_iter().for_each(|(server, disk)| simulation.replace_disk(server, disk));
+        [0, 2, 3].into_iter().for_each(|server| simulation.start_host(server));
+        let began = simulation.now();
+        tokio::select! {
+            biased;
+            () = await_epoch(simulation, [0, 2, 3], 2) => {}
+            () = simulation.wait(120 * SECOND) => panic!("they stay in their epoch"),
+        }
+        assert_resumes_within((120 * SECOND).saturating_sub(simulation.now().since(began)), simulation).await;
+        crate::assert_kept(simulation, [0, 2, 3, 4].into_iter(), &[confirmed]).await;
+    });
+}
+
 fn announced_url(simulation: &Simulation, server: usize) -> Option<String> {
     let newest = simulation.running(0)?.states.newest().ok()?;
     newest.state.server(&simulation.key(server).public()).unwrap()?.announcement.url

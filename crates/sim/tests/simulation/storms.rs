@@ -134,7 +134,6 @@ fn beside_a_stalling_liar_a_restarted_server_votes_within_5_s_of_its_clocks_corr
 
 /// Two disks go back and a third validator lags, all by two epochs. Only the newcomer offers a state.
 #[test]
-#[should_panic(expected = "the epoch does not end")]
 fn validators_of_an_earlier_epoch_take_the_only_state_that_is_offered() {
     storm_of_rollbacks(20630, 4, RestartRule::Kept);
 }

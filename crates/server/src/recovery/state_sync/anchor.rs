@@ -45,15 +45,26 @@ pub async fn find(peers: &Servers, least: Height) -> Result<Offer, Error> {
 
 /// The highest of f + 1 validators' offers, so that liars cannot make it old. It may be old even so, but is not below `least`.
 /// An operator's `liars_max` takes the place of f.
+///
+/// One offer is enough if it brings the server into the newest epoch. Only newcomers may be left with a state of that epoch, and
+/// the server has nobody to vote with in its own.
 pub async fn find_highest(peers: &Servers, least: Height, liars_max: Option<usize>) -> Offer {
     loop {
         let mut offers = offers(peers).await;
         let are_enough = offers.len() > faults(peers).min(liars_max.unwrap_or(usize::MAX));
         match offers.pop() {
-            Some(offer) if are_enough && offer.height() >= least => return offer,
+            Some(offer) if (are_enough || leaves_ended_epoch(peers, &offer, least)) && offer.height() >= least => {
+                return offer;
+            }
             _ => sleep(10 * RETRY).await,
         }
     }
+}
+
+/// Whether `offer` is of the newest epoch or begins it, and a state at the height `own` is from before.
+fn leaves_ended_epoch(peers: &Servers, offer: &Offer, own: Height) -> bool {
+    let trust = peers.signature_cache().trust();
+    trust.is_current(&offer.anchor.header) && trust.proofs().last().is_some_and(|proof| own < proof.header.height)
 }
 
 /// One to take instead of that at `height`, if no honest validator may be able to serve that. A liar can complete a
