@@ -109,6 +109,8 @@ pub struct ConsensusContext {
     pub is_row_of_this_epoch: bool,
     /// Whether the epoch's start has used up an operator's word.
     pub is_vouched_for: bool,
+    /// Whether its state began from a snapshot, in whichever epoch. It may then have lost a log of this one.
+    pub has_fetched_state: bool,
     pub chain: Chain,
     pub vote_tracker: VoteTracker,
     pub clock_check: ClockCheck,
@@ -149,6 +151,7 @@ impl ConsensusContext {
             committed_incarnation: None,
             is_row_of_this_epoch: false,
             is_vouched_for: false,
+            has_fetched_state: false,
             faults: committee.faults(),
             incarnation_key: IncarnationKey::new(epoch.founding(), key),
             anchor: None,

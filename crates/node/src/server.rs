@@ -257,6 +257,8 @@ impl EpochRun {
         self.consensus_context.is_row_of_this_epoch =
             self.header != base && own.as_ref().is_some_and(|own| own.announced_at >= Some(base.time.int() / 1000));
         self.consensus_context.committed_incarnation = own.and_then(|own| own.announcement.incarnation);
+        self.consensus_context.has_fetched_state =
+            self.database.anchor().is_some_and(|(anchor, _)| anchor.height > Height(0));
         self.consensus_context.check_clearance(&runtime, &self.service.states.epochs)?;
         let Self { consensus_context, key, timing, limits, .. } = &*self;
         let (timing, limits, epoch) = (*timing, *limits, &consensus_context.epoch);

@@ -148,6 +148,10 @@ fn serve(
         // Its state has not reached the newest epoch, or has reached one without it.
         opened @ (Ok(_) | Err(NodeError::Outsider(_))) => {
             drop(opened);
+            // Without a folder for its log, it would fetch the whole state again once it has reached that epoch.
+            if is_fetching {
+                ownership::label(dir, &network.founding, &[folder::LOG])?;
+            }
             return follow(host, Some(key), attempts, None, stop);
         }
         Err(failure) => return Err(failure.into()),

@@ -184,3 +184,37 @@ fn from_damaged_pages() {
     assert!(fs::read(largest).ok() != Some(bytes), "the damaged file is still in use");
     assert_server_0_is_whole_and_votes(&site);
 }
+
+/// Server 0 has lost its data, and an epoch ends during its state sync.
+fn assert_one_snapshot_is_enough_across_an_epoch(site: &mut Site) {
+    let go_on = site.path("go-on");
+    screen_chunks(site, move |_| go_on.exists());
+    site.serve_aloud(0);
+    until("it has a plan", || site.read("said-0").contains("fetching a snapshot"));
+    crate::governance::pass(site, &crate::epochs::same_rules());
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.write("go-on", "");
+    crate::following::until_voting(site, 0);
+    site.kill([1]);
+    site.sql(&payment(2, 1, 7, 500)).expect("committed");
+    assert_eq!(site.read("said-0").matches("installed the snapshot").count(), 1);
+}
+
+#[test]
+fn from_an_empty_disk_with_one_snapshot_although_an_epoch_ends_meanwhile() {
+    let mut site = Site::openhand(4);
+    site.kill([0]);
+    fs::remove_dir_all(site.path(DATA)).unwrap();
+    assert_one_snapshot_is_enough_across_an_epoch(&mut site);
+}
+
+/// Its record names no vote, so only its fetched state shows that its journal is not empty by right.
+#[test]
+fn one_that_is_vouched_for_without_its_record_still_abstains_in_the_next_epoch() {
+    let mut site = Site::openhand(4);
+    site.kill([0]);
+    crate::restores::shell(&site, "rm -r net/server-0/data net/server-0/voted");
+    assert_eq!(site.run(&["disk", "vouch", "net/server-0"]).code, 0);
+    assert_one_snapshot_is_enough_across_an_epoch(&mut site);
+    assert!(site.read("said-0").contains("may have forgotten votes, so it sits some out"), "{}", site.read("said-0"));
+}

@@ -125,7 +125,7 @@ struct Remembered {
     record_of_vote: Step,
     promised_view: u64,
     highest_view: u64,
-    /// The view of the snapshot that the state began from, or 0.
+    /// The view of the snapshot that the state began from, or 0. One of an earlier epoch counts as of the first view.
     snapshot_view: u64,
 }
 
@@ -154,7 +154,7 @@ impl RejoinCheck {
             record_of_vote: vote.as_ref().map(record_for).unwrap_or_default(),
             promised_view,
             highest_view: highest.map_or(0, |certificate| certificate.step().view),
-            snapshot_view: view_of(consensus_context.anchor.as_ref()),
+            snapshot_view: view_of(consensus_context.anchor.as_ref()).max(consensus_context.has_fetched_state.into()),
         };
         Self {
             scheme: consensus_context.scheme.clone(),
