@@ -94,6 +94,12 @@ impl ClockCheck {
         samples.agreed_time(now)
     }
 
+    /// The wall clock's time, less any jump that is doubted.
+    pub fn steady_time(&self, clock: &impl WallClock) -> Timestamp {
+        let (samples, now) = self.read(clock);
+        samples.steady(now).wall
+    }
+
     /// Whether there is an agreed time, and it is late enough for this server to vote for a block after the newest final one.
     pub fn can_date_block(&self, clock: &impl WallClock) -> bool {
         let (samples, now) = self.read(clock);
@@ -193,7 +199,7 @@ impl ClockCheck {
                     let (verdict, is_covered, now) = {
                         let (mut samples, now) = self.read(&clock);
                         samples.counts.set_counting(is_whole, now);
-                        (samples.verdict(now), samples.counts.coverage(now.wall, now).is_some(), now)
+                        (samples.verdict(now), samples.counts.coverage(samples.steady(now).wall, now).is_some(), now)
                     };
                     status.note_stamping(self.time_to_sign(status.executed_view(), &clock).is_some());
                     status.note_clock_error(verdict.ahead_ms());
@@ -224,7 +230,7 @@ impl ClockCheck {
                         Ok(Message::Reply { sent, wall_time, count }) => {
                             let (mut samples, now) = self.read(&clock);
                             if let Some(count) = count {
-                                samples.counts.add(peer.clone(), count, sent, now);
+                                samples.add_count(peer.clone(), count, sent, wall_time, now);
                             }
                             samples.add(peer, sent, wall_time, now);
                         }

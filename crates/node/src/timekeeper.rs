@@ -27,7 +27,7 @@ use crate::{
     Epoch, Error, PeerKey, Status,
     clock_check::ClockCheck,
     peer_keys,
-    runtime::{WallClock, elapsed, now},
+    runtime::{WallClock, elapsed},
 };
 use peers::Peers;
 pub use readings::Readings;
@@ -213,7 +213,14 @@ impl Timekeeper {
             Chain::Watched if self.rounds.iter().any(is_watching) => Chain::CanMove,
             chain => chain,
         };
-        let mut round = Round::new(self.epoch, batch, self.peers.plan(), now(clock), clock.current(), chain);
+        let mut round = Round::new(
+            self.epoch,
+            batch,
+            self.peers.plan(),
+            self.clock_check.steady_time(clock),
+            clock.current(),
+            chain,
+        );
         if let Some(stamp) = self.stamp(round.root(), clock) {
             round.add(stamp, &self.committee);
         }
@@ -225,7 +232,7 @@ impl Timekeeper {
         // In a committee of 3f + 1, the stamps of a proof would themselves be a quorum.
         let can_be_proven = TimeReading::shape(&self.committee, true).0 < self.committee.quorum();
         let certified = self.status.certified_time();
-        let age = now(clock).since(certified);
+        let age = self.clock_check.steady_time(clock).since(certified);
         if !can_be_proven || certified == Timestamp(0) || age < WATCH_AFTER {
             Chain::CanMove
         } else if !self.proof_left().is_zero() {

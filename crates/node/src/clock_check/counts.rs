@@ -46,12 +46,21 @@ pub struct Counts {
     origin: Timed,
     /// The last of each peer. It stays true of the headers that were signed before it.
     by_peer: BTreeMap<PeerKey, Timed>,
+    /// When the wall clock last jumped. A count that was asked for before may have stood still since.
+    jumped_at: Timestamp,
 }
 
 impl Counts {
     pub fn new(faults: usize) -> Self {
         let origin = Timed { count: Count { from: Timestamp(0), reached: Timestamp(0) }, at: Timestamp(0) };
-        Self { needed: 2 * faults + 1, newest: Timestamp(0), own: None, origin, by_peer: BTreeMap::new() }
+        Self {
+            needed: 2 * faults + 1,
+            newest: Timestamp(0),
+            own: None,
+            origin,
+            by_peer: BTreeMap::new(),
+            jumped_at: Timestamp(0),
+        }
     }
 
     pub fn change_peers(&mut self, faults: usize, stays: impl Fn(&PeerKey) -> bool) {
@@ -78,6 +87,17 @@ impl Counts {
         }
     }
 
+    /// If a jump of the wall clock is right, this machine was frozen, and all counts that it holds have lost that time.
+    pub fn note_jump(&mut self, now: Now) {
+        self.own = self.own.map(|_| self.begin(now));
+        self.by_peer.clear();
+        self.jumped_at = now.monotonic;
+    }
+
+    pub fn forget(&mut self, peer: &PeerKey) {
+        self.by_peer.remove(peer);
+    }
+
     fn begin(&mut self, now: Now) -> Timed {
         self.origin = Timed { count: Count { from: self.newest, reached: self.newest }, at: now.monotonic };
         Timed { count: Count { from: self.newest, reached: Timestamp(0) }, at: now.monotonic }
@@ -89,7 +109,9 @@ impl Counts {
 
     /// `sent` is when this server asked. A liar may choose it, which says no more than a false count would.
     pub fn add(&mut self, peer: PeerKey, count: Count, sent: Timestamp, now: Now) {
-        if sent <= now.monotonic && self.by_peer.get(&peer).is_none_or(|held| held.at <= sent) {
+        if (self.jumped_at..=now.monotonic).contains(&sent)
+            && self.by_peer.get(&peer).is_none_or(|held| held.at <= sent)
+        {
             self.by_peer.insert(peer, Timed { count, at: sent });
             self.take_over(now);
         }

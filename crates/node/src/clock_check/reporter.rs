@@ -53,7 +53,7 @@ impl Reporter {
             ),
             Verdict::Jumped { by, doubt_left } => tracing::warn!(
                 "this server's clock has jumped, and is {:.1} s ahead of its peers' clocks and of the chain. It dates \
-                 blocks as if it had not, and signs no time for clients, until the clock is corrected. If the clock is \
+                 blocks and signs the time as if it had not, until the clock is corrected. If the clock is \
                  right, restart the server, or wait {} s",
                 by.as_secs_f64(),
                 doubt_left.as_secs()

@@ -7,7 +7,12 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use troth_model::{CLOCK_SKEW_MAX, Committee, TimeReading, Timestamp};
 
-use super::{Verdict, block_dates::BlockDates, counts::Counts, sync_times::SyncTimes};
+use super::{
+    Verdict,
+    block_dates::BlockDates,
+    counts::{Count, Counts},
+    sync_times::SyncTimes,
+};
 use crate::{
     PeerKey,
     clock_belief::{Belief, Now, STEP_MAX},
@@ -26,6 +31,8 @@ pub struct Samples {
     pub counts: Counts,
     pub sync_times: SyncTimes,
     pub belief: Belief,
+    /// The size of the doubted jump after which the counts have begun again.
+    counted_jump: Duration,
     /// See [`super::ClockCheck::note_rejoined_at`].
     pub rejoined_at: u64,
     /// Whether it had executed a block after that view in an earlier epoch, and has not been in doubt since.
@@ -54,6 +61,7 @@ impl Samples {
             counts: Counts::new(faults),
             sync_times: SyncTimes::default(),
             belief: Belief::NONE,
+            counted_jump: Duration::ZERO,
             rejoined_at: u64::MAX,
             rejoined_earlier: false,
         }
@@ -88,6 +96,12 @@ impl Samples {
         if !self.belief.doubts(now) || is_right(self) {
             self.belief = Belief::of(now);
         }
+        let jump = self.belief.jump(now);
+        self.counted_jump = self.counted_jump.min(jump);
+        if jump > self.counted_jump + ERROR_MAX {
+            self.counted_jump = jump;
+            self.counts.note_jump(now);
+        }
     }
 
     /// What the clocks would say without a jump that is still doubted. Blocks go by this, and peers are told this.
@@ -99,6 +113,19 @@ impl Samples {
     pub fn add(&mut self, peer: PeerKey, sent: Timestamp, wall_time: Timestamp, now: Now) {
         if sent <= now.monotonic && self.by_peer.get(&peer).is_none_or(|held| held.sent <= sent) {
             self.by_peer.insert(peer, Sample { sent, received: now.monotonic, wall_time });
+        }
+    }
+
+    /// Takes the count of a peer whose clock said `wall_time`.
+    ///
+    /// A peer that has followed a jump keeps a count that has lost time, and only its later stamps make up for that. So such a
+    /// count cannot bear out a stamp that leaves the jump out.
+    pub fn add_count(&mut self, peer: PeerKey, count: Count, sent: Timestamp, wall_time: Timestamp, now: Now) {
+        let steady = self.steady(now);
+        if steady.wall < now.wall && wall_time.since(steady.wall) > ERROR_MAX {
+            self.counts.forget(&peer);
+        } else {
+            self.counts.add(peer, count, sent, steady);
         }
     }
 
@@ -129,10 +156,11 @@ impl Samples {
     /// A stamp may safely be late, so it then moves up to stay within [`TimeReading::LEAD_MAX`] of that block.
     /// It also counts the time since recent blocks, which a clock that was set back has lost.
     ///
-    /// While a jump is doubted there is none. If the jump is right, the time without it would make old headers look new.
+    /// It leaves out a jump that is doubted, as the dates of blocks do. The counts then cover no header from before the jump.
     pub fn time_to_sign(&self, now: Now) -> Option<Timestamp> {
+        let now = self.steady(now);
         let shortfall = |date: Timestamp| date.since(now.wall).saturating_sub(TimeReading::LEAD_MAX);
-        let is_sound = shortfall(self.blocks.newest()) <= CLOCK_SKEW_MAX && self.belief.jump(now).is_zero();
+        let is_sound = shortfall(self.blocks.newest()) <= CLOCK_SKEW_MAX;
         (is_sound && self.error_ms(now).is_none())
             .then(|| now.wall.after(shortfall(self.blocks.time_reached(now.monotonic))))
     }
@@ -264,7 +292,7 @@ mod tests {
         samples.observe(at(0, TRUE));
         samples.observe(now);
         let is_believed = samples.steady(now).wall == now.wall;
-        assert!(is_believed || samples.time_to_sign(now).is_none());
+        assert!(is_believed || samples.time_to_sign(now) < Some(Timestamp(TRUE + after_ms + 1000)));
         is_believed
     }
 

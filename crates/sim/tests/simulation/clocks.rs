@@ -171,7 +171,7 @@ async fn read_time(simulation: &Simulation) -> Option<TimeReading> {
 #[test]
 fn a_jump_stays_out_of_the_chain_although_one_server_restarts_and_believes_it() {
     Simulation::run(7, 4, async |simulation| {
-        commit(simulation, 0, 1).await;
+        let hiding = date_before_a_write(simulation, 1).await;
         simulation.kill(3).await;
         (0..4).for_each(|server| simulation.set_clock(server, DAY_MS));
         simulation.start(3).await;
@@ -179,7 +179,8 @@ fn a_jump_stays_out_of_the_chain_although_one_server_restarts_and_believes_it() 
         simulation.kill(2).await;
         simulation.wait(10 * SECOND).await;
         commit(simulation, 0, 2).await;
-        assert!(read_time(simulation).await.is_none() && error_in_days(simulation, 0) == Some(1));
+        assert!(read_time(simulation).await.is_none_or(|reading| age_by(&reading, hiding) == Duration::MAX));
+        assert_eq!(error_in_days(simulation, 0), Some(1));
         (0..4).for_each(|server| simulation.set_clock(server, 0));
         assert_back_in_5_s(simulation, 0, 3).await;
         assert!(read_time(simulation).await.is_some());
@@ -233,14 +234,49 @@ fn a_jump_stays_out_of_the_chain_although_the_clocks_were_behind_it() {
     });
 }
 
+/// Returns the date of the header before that of a new write. A liar could show that header to hide the write.
+async fn date_before_a_write(simulation: &Simulation, id: i64) -> Timestamp {
+    let written = commit(simulation, 0, id).await.version.height();
+    Timestamp(simulation.service(0).states.reached(written).await.header.time.0 - 1)
+}
+
+/// The servers see just what they would if all clocks had jumped by mistake. The second freeze comes while the first is doubted.
 #[test]
-#[should_panic(expected = "G32:")]
-fn reads_resume_within_a_minute_after_all_machines_were_frozen_for_a_day() {
+fn reads_resume_within_seconds_after_all_machines_were_frozen_and_no_earlier_header_looks_new() {
+    for (servers, frozen_ms) in [(4, 3_600_000), (4, DAY_MS), (12, DAY_MS)] {
+        Simulation::run(8, servers, async |simulation| {
+            for freezes in 1..=2 {
+                let hiding = date_before_a_write(simulation, freezes).await;
+                (0..servers).for_each(|server| simulation.set_clock(server, freezes * frozen_ms));
+                let thawed = simulation.now();
+                while simulation.now().since(thawed) < 3 * SECOND {
+                    let reading = read_time(simulation).await;
+                    assert!(reading.is_none_or(|reading| age_by(&reading, hiding) == Duration::MAX));
+                    simulation.wait(SECOND / 100).await;
+                }
+                let service = simulation.service(0);
+                let usual = read_time(simulation).await.expect("reads have resumed");
+                let strict = service.readings.read_time_strictly(Nonce([0; 32])).await.expect("so have strict ones");
+                for reading in [usual, strict] {
+                    assert!(age_by(&reading, service.states.newest().unwrap().header.time) < SECOND);
+                    assert_eq!(age_by(&reading, hiding), Duration::MAX);
+                }
+            }
+        });
+    }
+}
+
+/// Server 2 was frozen for under a minute, so it has followed its clock at once, and its count has lost that time.
+#[test]
+fn a_server_that_has_followed_its_jump_bears_out_no_stamp_that_leaves_one_out() {
     Simulation::run(8, 4, async |simulation| {
         commit(simulation, 0, 1).await;
-        (0..4).for_each(|server| simulation.set_clock(server, DAY_MS));
-        simulation.wait(60 * SECOND).await;
-        assert!(read_time(simulation).await.is_some(), "G32: no server signs the time");
+        simulation.kill(3).await;
+        for (server, ahead_ms) in [(0, DAY_MS), (1, DAY_MS), (2, 50_000)] {
+            simulation.set_clock(server, ahead_ms);
+        }
+        simulation.wait(5 * SECOND).await;
+        assert!(read_time(simulation).await.is_none());
     });
 }
 
@@ -249,10 +285,10 @@ fn reads_resume_within_a_minute_after_all_machines_were_frozen_for_a_day() {
 fn a_jump_that_is_right_is_believed_after_a_tenth_of_it_or_a_restart() {
     for restarts in [false, true] {
         Simulation::run(8, 4, async |simulation| {
-            commit(simulation, 0, 1).await;
+            let hiding = date_before_a_write(simulation, 1).await;
             (0..4).for_each(|server| simulation.set_clock(server, 300_000));
             simulation.wait(5 * SECOND).await;
-            assert!(read_time(simulation).await.is_none());
+            assert_eq!(age_by(&read_time(simulation).await.unwrap(), hiding), Duration::MAX);
             // Once f + 1 have restarted, the others follow.
             for server in (2..4).filter(|_| restarts) {
                 simulation.kill(server).await;

@@ -2,7 +2,7 @@
 
 use crate::{SECOND, commit};
 use std::time::Duration;
-use troth_model::{Catalogue, Column, Nonce, Rules, Table, Type, system};
+use troth_model::{Catalogue, Column, Rules, Table, Type, system};
 use troth_sim::Simulation;
 
 /// Whether a new note commits through server 0 within `limit`.
@@ -12,19 +12,6 @@ pub async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -
         _ = commit(simulation, 0, id) => true,
         () = simulation.wait(limit) => false,
     }
-}
-
-/// The servers see just what they would if all clocks had jumped by mistake.
-#[test]
-#[should_panic(expected = "G32:")]
-fn reads_resume_soon_after_all_machines_were_frozen_for_an_hour() {
-    Simulation::run(1, 4, async |simulation| {
-        commit(simulation, 0, 1).await;
-        (0..4).for_each(|server| simulation.set_clock(server, 3_600_000));
-        simulation.wait(30 * SECOND).await;
-        let reading = simulation.service(0).readings.read_time(Nonce([0; 32])).await;
-        assert!(reading.is_ok(), "G32: no read can be dated");
-    });
 }
 
 /// The links form a line, whose ends the quorum needs.
