@@ -1,9 +1,10 @@
 //! Machines that lose their memory: when their servers go on by themselves, and when they wait.
 
-use crate::{SECOND, assert_kept, commit, known_issues::commits_within};
+use crate::{SECOND, assert_kept, commit, epochs::start_hosts, known_issues::commits_within};
 use std::{collections::BTreeSet, ops::Range, time::Duration};
+use troth_model::{Height, Rules};
 use troth_node::veto::LISTENING_TIME;
-use troth_sim::{LastVote, LogFault, NetworkFault, Simulation};
+use troth_sim::{Disk, LastVote, LogFault, NetworkFault, Simulation};
 
 const MOMENT: Duration = Duration::from_millis(1);
 
@@ -102,6 +103,29 @@ fn so_it_does_after_another_at_any_moment_of_that_recovery() {
             reboot(simulation, 0..4).await;
             assert!(commits_within(20 * SECOND, simulation, 2).await, "{ms} ms");
             assert_kept(simulation, 0..4, &[confirmed]).await;
+            assert_eq!(simulation.violations(), []);
+        });
+    }
+}
+
+/// The rebooted others wait for server 3, so it can get nothing but the genesis state.
+#[test]
+fn a_state_that_is_lost_before_the_first_block_is_fetched() {
+    for seed in 0..5 {
+        Simulation::run_governed(seed, (4, 0), Rules::NEWEST, async |simulation| {
+            simulation.meddle(Some(NetworkFault::NoVotes));
+            start_hosts(simulation, 0..4).await;
+            simulation.wait(seed as u32 * SECOND).await;
+            simulation.cut_power(&[0, 1, 2, 3], 0.0).await;
+            assert_eq!(simulation.saved_height(0), Height(0));
+            simulation.replace_data(3, Disk::default());
+            simulation.meddle(None);
+            let began = simulation.now();
+            start_hosts(simulation, 0..4).await;
+            for server in 0..4 {
+                commit(simulation, server, server as i64).await;
+            }
+            assert!(simulation.now().since(began) < 60 * SECOND);
             assert_eq!(simulation.violations(), []);
         });
     }

@@ -116,16 +116,6 @@ fn beside_witnesses_among_12() {
     weather("beside_witnesses_among_12", 3, |seed| storm_beside_witnesses(seed, 12, Veto::Kept).0);
 }
 
-/// In these storms a validator loses its state before the first block, and the rebooted others wait for it.
-#[test]
-fn a_state_that_is_lost_before_the_first_block_is_fetched() {
-    for seed in [6604, 6730, 6970, 20958, 21154] {
-        let (counts, _) = storm_of_rollbacks(seed, 4, RestartRule::Kept);
-        assert!(counts.contains_key("snapshots"), "{seed}: {counts:?}");
-        assert!(counts.keys().any(|what| what.starts_with("recovered within")), "{seed}: {counts:?}");
-    }
-}
-
 #[test]
 #[should_panic(expected = "take no part, although their clocks have been corrected")]
 fn beside_a_stalling_liar_a_restarted_server_votes_within_5_s_of_its_clocks_correction() {
