@@ -117,7 +117,6 @@ fn beside_witnesses_among_12() {
 }
 
 #[test]
-#[should_panic(expected = "take no part, although their clocks have been corrected")]
 fn beside_a_stalling_liar_a_restarted_server_votes_within_5_s_of_its_clocks_correction() {
     storm_of_rollbacks(6987, 4, RestartRule::Kept);
 }
