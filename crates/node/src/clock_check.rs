@@ -43,6 +43,8 @@ const USUAL_AGE_MAX: Duration = Duration::from_secs(10);
 pub const PROBE_LAG_MAX: Duration = Duration::from_millis(1500);
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum Message {
     /// `sent` is by the sender's monotonic clock. The reply repeats it, which gives the round-trip time.
     Probe {
@@ -57,6 +59,11 @@ enum Message {
     SyncTime {
         ms: u32,
     },
+    /// The count of a reply once more, from a sender that began it again at a jump which it still doubts.
+    CountSinceJump {
+        sent: Timestamp,
+        count: Count,
+    } = 120,
 }
 
 #[derive(Clone)]
@@ -224,15 +231,23 @@ impl ClockCheck {
                             let is_whole = (samples.rejoined_earlier || samples.rejoined_at < u64::MAX) && status.restore().is_none();
                             let (wall_time, count) = (samples.steady(now).wall, samples.counts.own(now).filter(|_| is_whole));
                             let reply = Message::Reply { sent, wall_time, count };
+                            let since_jump = count.filter(|_| samples.doubts_a_jump(now));
                             drop(samples);
-                            to_peers.send(Recipients::One(peer), wire::encode(&reply), true);
+                            for message in [reply].into_iter().chain(since_jump.map(|count| Message::CountSinceJump { sent, count })) {
+                                to_peers.send(Recipients::One(peer.clone()), wire::encode(&message), true);
+                            }
                         }
                         Ok(Message::Reply { sent, wall_time, count }) => {
                             let (mut samples, now) = self.read(&clock);
-                            if let Some(count) = count {
-                                samples.add_count(peer.clone(), count, sent, wall_time, now);
+                            if let Some(count) = count.filter(|_| !samples.doubts_a_jump(now)) {
+                                samples.counts.add(peer.clone(), count, sent, now);
                             }
                             samples.add(peer, sent, wall_time, now);
+                        }
+                        Ok(Message::CountSinceJump { sent, count }) => {
+                            let (mut samples, now) = self.read(&clock);
+                            let steady = samples.steady(now);
+                            samples.counts.add(peer, count, sent, steady);
                         }
                         Ok(Message::SyncTime { ms }) => {
                             let (mut samples, now) = self.read(&clock);

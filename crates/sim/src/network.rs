@@ -84,6 +84,8 @@ pub enum NetworkFault {
     BlankInquiriesOnly,
     /// Byzantine nodes' answers say that they vote, so that they count among the whole disks.
     TraitorsPassForWhole,
+    /// This server votes, but answers no restarted server's question.
+    NoAnswersFrom(usize),
     /// No vote arrives, so the chain stands still. Blocks and certificates do.
     NoVotes,
     /// Nobody hears of an incarnation, so no copy can finish its start.
@@ -418,6 +420,7 @@ impl Tap<'_> {
             }
             None | Some(NetworkFault::TraitorsPassForWhole | NetworkFault::RelaysTamper(_)) => true,
             Some(NetworkFault::InquiriesOnly | NetworkFault::BlankInquiriesOnly) => channel == Channel::Rejoin,
+            Some(NetworkFault::NoAnswersFrom(mute)) => self.server != mute || !is_testimony(channel, bytes),
             Some(NetworkFault::NoVotes) => channel != Channel::Votes,
             Some(NetworkFault::NoIncarnations) => !matches!(tag, Some(INCARNATION_TAG | REMINDER_TAG)),
             Some(NetworkFault::OnlyRenewals) => tag != Some(GRANT_TAG) || bytes[NUMBER_BYTES + 1] == 1,

@@ -94,10 +94,6 @@ impl Counts {
         self.jumped_at = now.monotonic;
     }
 
-    pub fn forget(&mut self, peer: &PeerKey) {
-        self.by_peer.remove(peer);
-    }
-
     fn begin(&mut self, now: Now) -> Timed {
         self.origin = Timed { count: Count { from: self.newest, reached: self.newest }, at: now.monotonic };
         Timed { count: Count { from: self.newest, reached: Timestamp(0) }, at: now.monotonic }

@@ -53,7 +53,7 @@ impl Reporter {
             ),
             Verdict::Jumped { by, doubt_left } => tracing::warn!(
                 "this server's clock has jumped, and is {:.1} s ahead of its peers' clocks and of the chain. It dates \
-                 blocks and signs the time as if it had not, until the clock is corrected. If the clock is \
+                 blocks as if it had not, and signs no time that includes the jump, until the clock is corrected. If the clock is \
                  right, restart the server, or wait {} s",
                 by.as_secs_f64(),
                 doubt_left.as_secs()

@@ -7,12 +7,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use troth_model::{CLOCK_SKEW_MAX, Committee, TimeReading, Timestamp};
 
-use super::{
-    Verdict,
-    block_dates::BlockDates,
-    counts::{Count, Counts},
-    sync_times::SyncTimes,
-};
+use super::{Verdict, block_dates::BlockDates, counts::Counts, sync_times::SyncTimes};
 use crate::{
     PeerKey,
     clock_belief::{Belief, Now, STEP_MAX},
@@ -116,17 +111,10 @@ impl Samples {
         }
     }
 
-    /// Takes the count of a peer whose clock said `wall_time`.
-    ///
-    /// A peer that has followed a jump keeps a count that has lost time, and only its later stamps make up for that. So such a
-    /// count cannot bear out a stamp that leaves the jump out.
-    pub fn add_count(&mut self, peer: PeerKey, count: Count, sent: Timestamp, wall_time: Timestamp, now: Now) {
-        let steady = self.steady(now);
-        if steady.wall < now.wall && wall_time.since(steady.wall) > ERROR_MAX {
-            self.counts.forget(&peer);
-        } else {
-            self.counts.add(peer, count, sent, steady);
-        }
+    /// Whether its stamps leave out a jump. Only counts that began again at a jump may then bear them out. Any other may have
+    /// lost the time of a freeze, as has that of a peer which followed its jump, or which runs 0.2.1.
+    pub fn doubts_a_jump(&self, now: Now) -> bool {
+        !self.belief.jump(now).is_zero()
     }
 
     /// While at most f clocks are faulty, it is no earlier than the slowest right one, so liars cannot delay a block.

@@ -280,6 +280,47 @@ fn a_server_that_has_followed_its_jump_bears_out_no_stamp_that_leaves_one_out() 
     });
 }
 
+/// A frozen peer of 0.2.1 tells the time without its jump, and keeps its count. So it looks like these eight, which were not frozen.
+#[test]
+fn neither_does_one_whose_count_has_not_begun_again() {
+    Simulation::run(8, 12, async |simulation| {
+        commit(simulation, 0, 1).await;
+        (0..4).for_each(|server| simulation.set_clock(server, DAY_MS));
+        simulation.wait(3 * SECOND).await;
+        assert!((0..12).all(|server| simulation.service(server).status.cannot_stamp() == (server < 4)));
+    });
+}
+
+/// Servers 0 and 1 are frozen first, and miss a write. Each then thaws in its own time, after a freeze of its own length.
+#[test]
+fn staggered_freezes_give_no_age_to_a_header_that_lacks_a_write() {
+    for gap_ms in [0, 150, 700, 2500] {
+        Simulation::run(gap_ms, 7, async |simulation| {
+            commit(simulation, 2, 1).await;
+            for server in 0..2 {
+                simulation.cut_off(server).await;
+            }
+            let written = commit(simulation, 2, 2).await.version.height();
+            let hiding = Timestamp(simulation.service(2).states.reached(written).await.header.time.0 - 1);
+            for server in 2..7 {
+                simulation.cut_off(server).await;
+            }
+            for server in 0..7 {
+                simulation.set_clock(server, DAY_MS + 100 * server as i64);
+                simulation.reconnect(server).await;
+                simulation.cut_between(&[server], &Vec::from_iter(server + 1..7)).await;
+                let thawed = simulation.now();
+                while simulation.now().since(thawed) < Duration::from_millis(if server < 6 { gap_ms } else { 5000 }) {
+                    let reading = read_time(simulation).await;
+                    assert!(reading.is_none_or(|reading| age_by(&reading, hiding) == Duration::MAX));
+                    simulation.wait(SECOND / 50).await;
+                }
+            }
+            assert!(read_time(simulation).await.is_some());
+        });
+    }
+}
+
 /// That is how it looks when all machines were suspended. Until then no reading may make the old headers look new.
 #[test]
 fn a_jump_that_is_right_is_believed_after_a_tenth_of_it_or_a_restart() {

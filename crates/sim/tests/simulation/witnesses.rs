@@ -4,7 +4,7 @@ use crate::{SECOND, assert_kept, commit, known_issues::commits_within};
 use std::{ops::Range, time::Duration};
 use troth_model::Receipt;
 use troth_node::veto::LISTENING_TIME;
-use troth_sim::{Disk, Simulation, Witness};
+use troth_sim::{Disk, NetworkFault, Simulation, Witness};
 
 const ALL: [usize; 4] = [0, 1, 2, 3];
 
@@ -136,4 +136,24 @@ fn a_validator_that_reboots_behind_a_running_chain_neither_listens_nor_is_vetoed
             assert!(simulation.now().since(began) < LISTENING_TIME);
         }
     });
+}
+
+/// The quorum needs server 2, which lies. It shows server 3 each certificate before an honest peer's answer can.
+#[test]
+fn fresh_certificates_do_not_keep_a_restarted_validator_from_voting() {
+    for seed in 0..4 {
+        Simulation::run(seed, 4, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.kill(3).await;
+            simulation.meddle(Some(NetworkFault::NoAnswersFrom(2)));
+            simulation.start(3).await;
+            let (began, mut liar) = (simulation.now(), Witness::default());
+            while simulation.service(3).status.is_sitting_out() {
+                simulation.wait(Duration::from_millis(2)).await;
+                liar.look(simulation);
+                liar.show(simulation, 3);
+                assert!(simulation.now().since(began) < 3 * SECOND, "it is kept out");
+            }
+        });
+    }
 }

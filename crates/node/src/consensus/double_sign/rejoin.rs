@@ -209,7 +209,7 @@ impl Rejoin {
                 }
                 (Some(Message::Promise(view, standing)), _) => self.promises.hear_promise(number, view, standing),
                 (Some(Message::Second(vote)), _) => self.promises.hear_second(number, vote),
-                (Some(Message::Veto(record)), _) => veto.hear(number, *record),
+                (Some(Message::Veto(record)), Some(_)) => veto.hear(number, *record),
                 _ => {}
             }
         }

@@ -15,6 +15,9 @@ use crate::{
 
 /// A shorter veto is part of an ordinary start, in which a witness was quicker than the peers.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
+/// A veto that ends sooner has only run ahead of the peers' next answers. A liar can bring one with each block, so such a veto
+/// must not begin the wait for a moving chain again.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(1);
 const LOG_EVERY: Duration = Duration::from_secs(10);
 const KEY: u64 = 0;
 
@@ -25,7 +28,7 @@ pub struct VetoKeeper<R> {
     service: Service,
     began: SystemTime,
     saved: VetoRecord,
-    is_vetoed: bool,
+    vetoed_since: Option<SystemTime>,
     /// When the present veto is next to be logged.
     log_at: Option<SystemTime>,
 }
@@ -37,7 +40,7 @@ impl<R: Runtime> VetoKeeper<R> {
         service.veto.begin_epoch(veto, epoch.validators());
         service.status.note_vetoed_at(None);
         let (began, saved) = (runtime.current(), VetoRecord::default());
-        let mut keeper = Self { runtime, partition, service, began, saved, is_vetoed: false, log_at: None };
+        let mut keeper = Self { runtime, partition, service, began, saved, vetoed_since: None, log_at: None };
         if keeper.runtime.scan(&keeper.partition).await.is_ok() {
             keeper.recall().await;
         }
@@ -90,7 +93,9 @@ impl<R: Runtime> VetoKeeper<R> {
         };
         let verdict = self.service.veto.with(|veto| veto.verdict(situation));
         let objection = if let Verdict::Vetoed(objection) = &verdict { Some(&**objection) } else { None };
-        if std::mem::replace(&mut self.is_vetoed, objection.is_some()) && objection.is_none() {
+        if objection.is_some() {
+            self.vetoed_since.get_or_insert(self.runtime.current());
+        } else if self.vetoed_since.take().is_some_and(|since| elapsed(&self.runtime, since) >= ANSWERED_WITHIN) {
             check.note_returned_data();
         }
         self.report(objection.filter(|_| check.hears_enough_peers(self.runtime.current())));
@@ -127,7 +132,7 @@ impl<R: Runtime> VetoKeeper<R> {
         let Some(objection) = objection else {
             self.log_at = None;
             // A veto also goes unreported while too few peers answer, but then it has not ended.
-            if !self.is_vetoed && status.vetoed_at().is_some() {
+            if self.vetoed_since.is_none() && status.vetoed_at().is_some() {
                 tracing::info!("the witness's veto has ended");
                 status.note_vetoed_at(None);
             }
