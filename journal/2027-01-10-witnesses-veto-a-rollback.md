@@ -60,3 +60,11 @@ Ten of the 96 ended in the restart rule's safe wait for a liar. Such a rollback 
 
 After a power cut on all, the first vote comes after 5 s, where it came within 2 s. The twin of `a_restart_of_all_does_not_wait` counts its 2 s from the end of the listening.
 A witness makes about one call a second among twelve validators while the chain runs, and syncs one small file. A mirror makes none until the chain halts.
+
+## An independent review
+
+- **A liar could keep a restarted validator from voting.** It withheld its answers, so that fewer than 2f + 1 trusted peers were heard, and showed each certificate before the honest peers' next answers. Each of those brief vetoes took M again, so the chain never passed M + 2, and went on needing the liar.
+  Now only a veto that has lasted a second takes M again. `fresh_certificates_do_not_keep_a_restarted_validator` tests that. By argument, f liars can still hold a validator back while they bring a new certified block for each of its questions, ten a second. The chain is then running, and the veto ends when it slows.
+- **A liar's forged evidence cost a running validator a check for each message.** Evidence from peers is now read only during a start.
+- **The fix of [G32](bugs/2027-01-09-bug-G32-reads-stop-after-all-machines-were-frozen.md) trusted the counts of frozen peers of 0.2.1.** Its entry has that.
+- **What held by reading.** A certificate cannot be padded beyond the size of a peer's message. A liar's date of a restart needs an honest one that is as late. The engine's floor is the newest finalization that it has heard of, so a liar that ends a veto with a lost finalization causes no fork below it. Beside peers of 0.2.1, either those are a quorum that heeds no veto, or a signer of the block runs this release and recalls it from its log.
