@@ -68,3 +68,4 @@ A witness makes about one call a second among twelve validators while the chain 
 - **A liar's forged evidence cost a running validator a check for each message.** Evidence from peers is now read only during a start.
 - **The fix of [G32](bugs/2027-01-09-bug-G32-reads-stop-after-all-machines-were-frozen.md) trusted the counts of frozen peers of 0.2.1.** Its entry has that.
 - **What held by reading.** A certificate cannot be padded beyond the size of a peer's message. A liar's date of a restart needs an honest one that is as late. The engine's floor is the newest finalization that it has heard of, so a liar that ends a veto with a lost finalization causes no fork below it. Beside peers of 0.2.1, either those are a quorum that heeds no veto, or a signer of the block runs this release and recalls it from its log.
+- **What was run,** before histories had names: 48 storms among four from seed 77000 had 72 rollbacks beyond the bound, as many vetoes, and no fork. `golden/check_upgrade.py` from 0.2.1 kept every write in all four ways.

@@ -3,6 +3,7 @@
 use crate::{
     first_starts::{founded_by_parties, join_all},
     harness::{Site, is_running, payment, until},
+    histories::tell_all,
     mirrors::{self, said, status, wait_for_blocks},
     reboots::assert_goes_on,
     relay::Exchange,
@@ -10,7 +11,7 @@ use crate::{
     rollbacks::{roll_back, take_snapshots},
 };
 use std::{fs, ops::Range};
-use troth_model::{Height, Timestamp, wire};
+use troth_model::{Height, Rules, Timestamp, wire};
 use troth_node::veto::Evidence;
 
 /// What the witness says goes to the file `said-9`.
@@ -35,8 +36,7 @@ fn until_witnessed(site: &Site, folder: &str) {
 }
 
 /// Four running validators, with snapshots from before their second payment.
-fn running_after_snapshots() -> Site {
-    let mut site = Site::openhand(4);
+fn running_after_snapshots(mut site: Site) -> Site {
     site.sql(&payment(1, 1, 7, 5)).expect("committed");
     site.kill(0..4);
     take_snapshots(&site, 0..4);
@@ -46,13 +46,21 @@ fn running_after_snapshots() -> Site {
 }
 
 /// The same with a witness, once all disks have gone back. No validator runs.
-fn rolled_back_beside_a_witness() -> Site {
-    let mut site = running_after_snapshots();
+fn rolled_back_beside_a_witness(site: Site) -> Site {
+    let mut site = running_after_snapshots(site);
     start_witness(&mut site);
     until_witnessed(&site, "witness");
     site.power_off(0..4);
     roll_back(&site, 0..4);
     site
+}
+
+/// Waits for a declared restart to end, and writes it into the network's file.
+fn accept_restart(site: &Site) {
+    (0..4).for_each(|server| until_ready(site, server));
+    until("the calls have ended", || (0..4).all(|server| !site.path(format!("net/server-{server}/restart")).exists()));
+    wait_for_blocks(site, 2);
+    tell_all(site);
 }
 
 /// Returns once each has logged its veto twice, which takes longer than a start without a veto.
@@ -66,7 +74,7 @@ fn assert_vetoed(site: &Site, servers: Range<u16>) {
 
 #[test]
 fn a_mirror_vetoes_a_rollback_of_every_disk_and_the_chain_goes_on_from_its_data() {
-    let mut site = running_after_snapshots();
+    let mut site = running_after_snapshots(Site::openhand(4));
     site.mirror(4, &[]);
     until_witnessed(&site, "net/mirror-4");
     site.power_off(0..4);
@@ -86,15 +94,16 @@ fn a_mirror_vetoes_a_rollback_of_every_disk_and_the_chain_goes_on_from_its_data(
     let rebuild = ["disk", "rebuild", "--from", "net/mirror-4/data", "--signatures", "signed"];
     let rebuilt = site.run(&[&rebuild[..], &folders].concat());
     assert_eq!(rebuilt.code, 0, "{}", rebuilt.stderr);
-    site.mirror(4, &[]);
     (0..4).for_each(|server| site.allow_second_history(server, []));
     (0..4).for_each(|server| site.serve(server));
+    accept_restart(&site);
+    site.mirror(4, &[]);
     assert_goes_on(&site, 0..5, 3);
 }
 
 #[test]
 fn a_witness_that_has_restarted_vetoes_and_the_veto_outlasts_it_and_a_vouching() {
-    let mut site = rolled_back_beside_a_witness();
+    let mut site = rolled_back_beside_a_witness(Site::openhand(4));
     kill_witness(&site);
     start_witness(&mut site);
     (0..4).for_each(|server| site.serve_aloud(server));
@@ -109,10 +118,29 @@ fn a_witness_that_has_restarted_vetoes_and_the_veto_outlasts_it_and_a_vouching()
 /// Two validators have no word of their own, and the quorum needs one of them.
 #[test]
 fn a_declared_restart_goes_on_beside_a_witness_which_then_protects_the_new_history() {
-    let mut site = rolled_back_beside_a_witness();
-    let abandoned = held_in(&site, "witness").unwrap().header;
+    let mut site = rolled_back_beside_a_witness(Site::openhand_under(Rules::V3, 4));
     (0..2).for_each(|server| site.allow_second_history(server, []));
     (0..4).for_each(|server| site.serve_aloud(server));
+    assert_second_history_is_protected(site);
+}
+
+/// The witness still shows the abandoned history's header at a power cut, since nobody has told it of the restart yet.
+#[test]
+fn so_does_one_that_names_its_history_once_the_witness_is_told_of_it() {
+    let mut site = rolled_back_beside_a_witness(Site::openhand(4));
+    (0..2).for_each(|server| site.allow_second_history(server, []));
+    (0..4).for_each(|server| site.serve_aloud(server));
+    accept_restart(&site);
+    site.power_off(0..4);
+    (0..4).for_each(|server| site.serve(server));
+    (0..4).for_each(|server| until_ready(&site, server));
+    kill_witness(&site);
+    start_witness(&mut site);
+    assert_second_history_is_protected(site);
+}
+
+fn assert_second_history_is_protected(mut site: Site) {
+    let abandoned = held_in(&site, "witness").unwrap().header;
     shell(&site, "rm -r home home-2");
     assert_goes_on(&site, 0..4, 2);
     until("the witness follows", || held_in(&site, "witness").unwrap().header.time > abandoned.time);
@@ -131,7 +159,7 @@ fn a_declared_restart_goes_on_beside_a_witness_which_then_protects_the_new_histo
 
 #[test]
 fn a_witness_vetoes_a_rollback_to_an_earlier_epoch() {
-    let mut site = running_after_snapshots();
+    let mut site = running_after_snapshots(Site::openhand(4));
     start_witness(&mut site);
     crate::governance::pass(&site, &crate::epochs::same_rules());
     until("the witness follows", || held_in(&site, "witness").is_some_and(|held| held.header.epoch == 1));
