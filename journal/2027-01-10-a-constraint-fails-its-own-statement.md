@@ -45,3 +45,18 @@ Thousands of statements take thousands of round trips, so TypeScript's `write`, 
 **The download.** The check adds 16 KB in Brotli to the part that only writers load, so that part's ceiling rose from 430 to 450 KB. The derived `==` of an error had pulled 2 KB into the first part, which a `matches!` avoids.
 
 **The dry runs are gone.** They also caught a key's scope, expiry and quota, so the proxy now reads those before it answers a Flush outside `BEGIN`.
+
+## An independent review
+
+It ran psycopg through the proxy against a server of Troth 0.2.1, under rules 3.
+
+**Fixed.** Under `READ COMMITTED`, an upsert or a write with `RETURNING` was checked on what earlier writes had made of older rows. The earlier writes were then checked again, but it was not, so a query showed 101 under `CHECK (n <= 100)`. Such a write is now worked out again at that height, which repeats its round trips.
+Of 64 expressions in a lone write's `RETURNING`, 14 that 0.2.1 answers were refused. Three of those, with `coalesce` or `age`, now pass.
+
+**Open.** The other eleven are WC2. They need bounds on each part in place of trends.
+A foreign key to a table with a pending id is not checked, even after `RETURNING id`, so a query can show an orphan (WC1). A guard on the foreseen ids could settle the case with `RETURNING`, and no row can refer to a pending UUID at all.
+A transaction of 1,000 single inserts took 11.4 s before its commit, against 0.2 s in 0.2.1. That is one run of a debug build against a release, on a crowded machine. Each insert takes a round trip, and goes through all earlier effects. A `COPY` of 3,000 rows took 0.1 s, and 0.5 s under `lower(name)`.
+
+**Held.** Duplicates and lost parents that another commit caused gave 40001, also in subqueries, unions and cursors. Updates of keys and rollbacks to savepoints were right. The move of the row rules changed only their types of error.
+A server that lags can still cause a false 23503 for a parent that another client has just written, as it can give a query an old answer. Only a network of one server was tried, where none of 30 tries did.
+Six clients ran checked transactions with savepoints for 50 s on seven servers, with two liars, two kills and a pause. All 1,113 committed, each broken constraint gave its code, and no row was lost or added. That was before the fix above.

@@ -108,10 +108,13 @@ impl Transaction {
         let is_telling = |problem: &Problem| !tables.is_empty() && problem.may_depend_on_rows();
         let mut looked = self.look(ledger, command.clone(), is_repeatable);
         match &looked {
-            // The constraint may be broken only by what an earlier write would have made of an older row.
-            Err((_, Some(Reads { height, .. }))) if self.is_checked_before(*height) => {
+            // This write's check has gone by what the earlier writes made of older rows, so its verdict may be wrong either way.
+            Err((_, Some(Reads { height, .. })))
+            | Ok(Looked { effects: Some(_), shows_own_writes: true, height: Some(height), .. })
+                if self.is_checked_before(*height) =>
+            {
                 self.check_again(ledger, *height)?;
-                looked = self.look(ledger, command, is_repeatable);
+                looked = self.look_at(ledger, command, is_repeatable, Some(*height));
             }
             // Any other error names no height. So an empty query fixes one, and the client gets the outcome of a second try.
             Err((problem, None)) if is_telling(problem) && !self.has_read() => {
@@ -133,10 +136,9 @@ impl Transaction {
 
     /// Makes a statement that has succeeded a part of the transaction.
     fn take(&mut self, ledger: &mut Ledger, looked: Looked) -> Checked<(Rows, u64)> {
-        let Looked { rows, reads, writes, rows_written, mut effects, height, shows_own_writes } = looked;
+        let Looked { rows, reads, writes, rows_written, effects, height, shows_own_writes } = looked;
         if let Some(height) = height.filter(|&height| shows_own_writes && self.is_checked_before(height)) {
-            let earlier = self.check_again(ledger, height)?;
-            effects.iter_mut().for_each(|effects| _ = effects.renew(earlier.clone()));
+            self.check_again(ledger, height)?;
         }
         if let Some(effects) = effects {
             (self.effects, self.checked_at) = (effects, self.checked_at.or(height));
@@ -150,13 +152,13 @@ impl Transaction {
         self.effects.writes() > 0 && self.checked_at.is_some_and(|checked_at| checked_at < height)
     }
 
-    /// Runs all its writes again at `height`, and returns their effects there. It fails if they then touch other rows, or break
+    /// Runs all its writes again at `height`, and keeps their effects there. It fails if they then touch other rows, or break
     /// the schema. In PostgreSQL, the write that has caused that would have waited for this transaction, or been left alone.
-    fn check_again(&mut self, ledger: &mut Ledger, height: Height) -> Checked<Effects> {
+    fn check_again(&mut self, ledger: &mut Ledger, height: Height) -> Checked<()> {
         let mut draft = TransactionBuilder::default();
         ledger.writer().into_iter().for_each(|writer| draft.set_writer(writer));
         let Some(reading) = draft.run(Command::Write(self.intent.statements.clone()), &ledger.catalogue())? else {
-            return Ok(Effects::default());
+            return Ok(());
         };
         let warrant = std::mem::take(&mut ledger.warrant);
         let checked = ledger.read(reading.pinned_at(height), |reading| draft.finish(reading));
@@ -165,7 +167,7 @@ impl Transaction {
         match checked {
             Ok(_) if self.effects.renew(draft.effects().clone()) => {
                 self.checked_at = if is_whole { Some(height) } else { self.checked_at };
-                Ok(draft.effects().clone())
+                Ok(())
             }
             Err(problem) if draft.failed_reads().is_none() => Err(problem),
             _ => {
@@ -208,6 +210,17 @@ impl Transaction {
     }
 
     fn look(&mut self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Result<Looked, Failure> {
+        self.look_at(ledger, command, is_repeatable, None)
+    }
+
+    /// Without a `height`, it sees the one that its isolation level gives.
+    fn look_at(
+        &mut self,
+        ledger: &mut Ledger,
+        command: Command,
+        is_repeatable: bool,
+        height: Option<Height>,
+    ) -> Result<Looked, Failure> {
         let is_repeatable = *self.is_repeatable.get_or_insert(is_repeatable);
         let mut draft = TransactionBuilder::after(self.effects.clone());
         let seen = writes_seen_by(&command, &self.intent.statements);
@@ -224,7 +237,7 @@ impl Transaction {
         let rows = match draft.run(command, &ledger.catalogue()) {
             Ok(Some(reading)) => {
                 let reading = reading.as_old_as(self.date.filter(|_| pin.is_some()));
-                ledger.read(pin.into_iter().fold(reading, PagedQuery::pinned_at), |reading| {
+                ledger.read(pin.or(height).into_iter().fold(reading, PagedQuery::pinned_at), |reading| {
                     if !self.has_read() {
                         self.date = reading.date();
                     }

@@ -16,7 +16,7 @@ const FAR_AHEAD: u32 = 1 << 30;
 const MONOTONE: &str = "+ - * date_trunc date_bin timezone floor ceil trunc round";
 /// These fail for no value of their first argument alone.
 const TOTAL: &str = "length lower upper left right substring position starts_with replace split_part translate reverse \
-    initcap btrim ltrim rtrim lpad rpad md5 regexp_replace to_char age";
+    initcap btrim ltrim rtrim lpad rpad md5 regexp_replace to_char";
 
 const MAY_FAIL: ValueError = ValueError::Invalid(
     ErrorKind::Unsupported,
@@ -86,6 +86,7 @@ impl WritePlan {
             (Truncated(..) | Text(..) | Compare(..) | In(..) | Like(..) | IsNull(_) | Not(_), _) => Other,
             // The same branch is taken whatever is generated.
             (Case(_), _) if parts.chunks_exact(2).all(|branch| branch[0] == Fixed) => Other,
+            (Coalesce(_), _) if parts.iter().rev().skip(1).all(|part| *part == Fixed) => Other,
             (Case(_) | Coalesce(_) | And(_) | Or(_), _) if !may_fail_on_other_row(formula) => Other,
             (_, Some(Callee::Concatenate | Callee::Extreme(_))) => Other,
             (_, Some(Callee::Cast(_, to))) if to.is_text() => Other,
@@ -98,7 +99,7 @@ impl WritePlan {
                         if only_grows(b"epoch") || only_grows(b"year") { Monotone } else { Small }
                     }
                     _ if is_among(MONOTONE) && is_monotone => Monotone,
-                    _ if is_among("||") || is_among(TOTAL) && parts[1..].iter().all(|part| *part == Fixed) => Other,
+                    _ if is_among("|| age") || is_among(TOTAL) && parts[1..].iter().all(|part| *part == Fixed) => Other,
                     _ => return None,
                 }
             }

@@ -5,7 +5,11 @@ use std::process::Command;
 
 /// Runs each step as a message of one connection. Those that begin with `!` are run by another.
 fn run(steps: &[&str]) -> Said {
-    let site = site_on("CREATE TABLE t (id INT PRIMARY KEY, n SMALLINT)");
+    run_on("CREATE TABLE t (id INT PRIMARY KEY, n SMALLINT)", steps)
+}
+
+fn run_on(schema: &str, steps: &[&str]) -> Said {
+    let site = site_on(schema);
     let proxy = Proxy::start(&site, &KEY);
     let mut psql = Command::new("psql");
     for step in ["INSERT INTO t VALUES (1, 32767)"].iter().chain(steps) {
@@ -48,6 +52,35 @@ fn a_query_shows_no_earlier_write_together_with_a_later_one_that_it_conflicts_wi
             assert!(said.out.is_empty() && said.err.contains("aborted"), "{write}: {}{}", said.out, said.err);
         }
     }
+}
+
+#[test]
+fn a_write_that_reads_its_rows_is_checked_on_what_another_has_made_of_them() {
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n <> 101))";
+    let raise = "UPDATE t SET n = n + 1 WHERE id = 1";
+    for again in [
+        "UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n",
+        "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = t.n + 1",
+    ] {
+        let said = run_on(schema, &["BEGIN", raise, "!UPDATE t SET n = 99", again, "SELECT n FROM t"]);
+        assert!(said.out.is_empty() && said.err.contains("t_n_check"), "{again}: {}{}", said.out, said.err);
+    }
+}
+
+#[test]
+#[should_panic(expected = "WC1:")]
+fn a_query_shows_no_orphan_beside_a_parent_whose_id_is_yet_to_be_generated() {
+    let schema = "CREATE TABLE p (id SERIAL PRIMARY KEY, n INT); CREATE TABLE t (id INT PRIMARY KEY, n INT);
+        CREATE TABLE c (id INT PRIMARY KEY, p INT REFERENCES p)";
+    let steps = ["BEGIN", "INSERT INTO p (n) VALUES (1)", "INSERT INTO c VALUES (1, 999)", "SELECT p FROM c"];
+    assert!(run_on(schema, &steps).out != "999\n", "WC1: the orphan is shown");
+}
+
+#[test]
+fn returning_may_fall_back_on_a_generated_time_and_take_its_age() {
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT, due TIMESTAMPTZ, at TIMESTAMPTZ DEFAULT now())";
+    let write = "INSERT INTO t (id) VALUES (2) RETURNING coalesce(due, at + interval '30 days') > at, age(at, at)";
+    assert_eq!(run_on(schema, &[write]).ok(), "t|00:00:00\n");
 }
 
 #[test]
