@@ -1,4 +1,5 @@
-# Runs the validator whose folder is $TROTH_SERVER, which user 1000 must own. See docs/deploying.md.
+# Runs the validator whose folder is $TROTH_SERVER, and the publisher whose folder is $TROTH_PUBLISHER. User 1000 must own both.
+# An operator who is no publisher runs `up validator`. See docs/deploying.md.
 
 services:
   validator:
@@ -19,6 +20,18 @@ services:
       nofile: 70000
       # This allows a niceness of -10, so that a validator that is behind catches up even on busy cores.
       nice: 30
+    cap_drop: [ALL]
+
+  publisher:
+    build:
+      context: ../..
+      dockerfile: examples/deploy/Dockerfile
+    # Serve public/network.json beside the app.
+    command: cluster publish /publisher/public/network.json --key /publisher/key --listen 0.0.0.0:7449
+    network_mode: host
+    volumes:
+      - ${TROTH_PUBLISHER:-./publisher}:/publisher
+    restart: unless-stopped
     cap_drop: [ALL]
 
 volumes:

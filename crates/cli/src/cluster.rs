@@ -6,6 +6,7 @@ mod exposure;
 pub mod load;
 pub mod local;
 mod parties;
+pub mod publish;
 mod quotas;
 
 pub(crate) use parties::public_key;
@@ -22,7 +23,7 @@ use std::{
     time::Duration,
 };
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Network, Rules};
+use troth_model::{Catalogue, Network, Notice, Rules};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::Schema;
 
@@ -68,6 +69,8 @@ enum Command {
     Check(parties::Check),
     /// Print a network.json that has today's validators, their addresses and the proofs that lead to them
     Export(export::Args),
+    /// Check the validators every minute for all clients, keep a dated network.json, and vouch for them through the servers
+    Publish(publish::Args),
 }
 
 #[derive(clap::Args)]
@@ -99,11 +102,14 @@ struct Up {
 struct Init {
     /// Where to write network.json. With --server, also the members' keys and a folder to copy to each server
     dir: PathBuf,
-    #[arg(long, value_name = "FILE", help = parties::HELP, conflicts_with_all = ["servers", "tls"])]
+    #[arg(long, value_name = "FILE", help = parties::HELP, conflicts_with_all = ["servers", "tls", "publishers"])]
     parties: Option<PathBuf>,
     /// Where phones reach a server, on port 7400 unless given. Its peers reach it 50 ports above. Give one for each
     #[arg(long = "server", value_name = "HOST[:PORT]", required_unless_present = "parties", value_delimiter = ',', value_parser = addresses)]
     servers: Vec<Addresses>,
+    /// Where servers reach a publisher, on port 7449 unless given. Each gets a folder for `troth cluster publish`
+    #[arg(long = "publisher", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = publish::address)]
+    publishers: Vec<String>,
     // TLS hides clients' queries from the path. Answers are verified either way. It is off because browsers do not
     // trust a private authority, and it adds 440 to 510 µs of CPU to a visit. Turn it on to try TLS, or for native
     // clients on a network that others can read. See journal/2027-01-05-tls-in-the-server.md.
@@ -129,6 +135,10 @@ struct Contents {
     /// The mapping by which a table's files are read, as for `troth import`. May be repeated
     #[arg(long, value_name = "TABLE=FILE")]
     mapping: Vec<Load>,
+    /// How long a change of the validators waits after it is enacted. A publisher needs at least 10
+    /// [default: 20 in a local cluster, 300 in another that has a publisher, and otherwise 0]
+    #[arg(long, value_name = "SECONDS")]
+    notice: Option<u16>,
     #[command(flatten)]
     quotas: quotas::Quotas,
     #[command(flatten)]
@@ -154,6 +164,7 @@ pub fn run(args: Args, start_liars: Option<StartLiars>) -> Result<ExitCode> {
         Command::Join(args) => parties::join(args, &interrupt),
         Command::Check(args) => parties::check(args, &interrupt),
         Command::Export(args) => export::run(&args),
+        Command::Publish(args) => publish::run(&args, &interrupt),
     }?;
     Ok(ExitCode::SUCCESS)
 }
@@ -167,10 +178,14 @@ fn up(
     if !network_file.exists() {
         let (voters, mirrors) =
             local::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), mirrors.unwrap_or(0))?;
-        found(dir, voters, &Extras { mirrors, tls: *tls }, contents, interrupt)?;
+        let notice = contents.notice.unwrap_or(publish::LOCAL_NOTICE_SECONDS);
+        let mut publishers = publish::loopback(port.unwrap_or(PORT), voters.len() + mirrors.len() + liars.len());
+        publishers.retain(|_| notice > 0);
+        found(dir, voters, &Extras { mirrors, tls: *tls, publishers }, contents, notice, interrupt)?;
     } else if servers.or(*mirrors).is_some()
         || port.is_some()
         || *tls
+        || contents.notice.is_some()
         || !contents.schema.is_empty()
         || !contents.load.is_empty()
         || contents.quotas.are_given()
@@ -190,6 +205,9 @@ fn up(
         start_liars.filter(|_| !liars.is_empty()).map(|start| start(dir, cluster.network(), liars)).transpose()?;
     let network_file = liars.as_deref().map_or(&*network_file, AsRef::as_ref);
     cluster.wait_until_ready(interrupt)?;
+    let _publisher = publish::Running::local(dir).inspect_err(|error| {
+        show::complain("warning", &format!("there is no publisher, so new clients ask every server: {error:#}"))
+    });
     writeln!(io::stdout(), "ready: {servers}; try `troth sql --network {}`", network_file.display())?;
 
     while !interrupt.happened() {
@@ -207,11 +225,15 @@ fn up(
     Ok(())
 }
 
-fn init(Init { dir, parties, servers, tls, contents }: Init, interrupt: &Interrupt) -> Result<()> {
+fn init(Init { dir, parties, servers, publishers, tls, contents }: Init, interrupt: &Interrupt) -> Result<()> {
     if let Some(file) = parties {
         return parties::found(&dir, &file, &contents, interrupt);
     }
-    describe(&dir, &found(&dir, servers, &Extras { mirrors: Vec::new(), tls }, &contents, interrupt)?)
+    let notice = contents.notice_with(publishers.len());
+    describe(
+        &dir,
+        &found(&dir, servers, &Extras { mirrors: Vec::new(), tls, publishers }, &contents, notice, interrupt)?,
+    )
 }
 
 /// Says what to do with a network that was founded for separate machines.
@@ -228,6 +250,11 @@ pub fn describe(dir: &Path, network: &Network) -> Result<()> {
     if network.servers.len() > network.founding.committee.0.len() {
         show::note("For a mirror, run `troth mirror FOLDER --network FOLDER/network.json --listen 0.0.0.0:PORT`.");
     }
+    if !network.publishers.is_empty() {
+        show::note(
+            "For a publisher, run `troth cluster publish FOLDER/network.json --key FOLDER/key --listen 0.0.0.0:PORT`.",
+        );
+    }
     Ok(())
 }
 
@@ -236,16 +263,31 @@ fn found(
     servers: Vec<Addresses>,
     extras: &Extras,
     contents: &Contents,
+    notice: u16,
     interrupt: &Interrupt,
 ) -> Result<Network> {
-    let catalogue = contents.catalogue(Rules::NEWEST)?;
+    let catalogue = with_notice(contents.catalogue(Rules::NEWEST)?, notice)?;
     let members = contents.source.members()?.unwrap_or(MEMBERS);
     let member_name = MEMBER_NAME.into();
     let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
     troth_server::found_with(dir, plan, extras, contents.first_rows(&catalogue, members.into(), interrupt)?)
 }
 
+/// Returns the first catalogue of a network that gives so many `seconds` of notice.
+fn with_notice(catalogue: Catalogue, seconds: u16) -> Result<Catalogue> {
+    // A clone has the table already if its original did, and begins with that network's first period.
+    if seconds == 0 || !catalogue.rules().gives_notice || Notice::table_in(&catalogue).is_some() {
+        return Ok(catalogue);
+    }
+    Notice::add_table(&catalogue, seconds).context("with the table of notices, the schema is too large; declare less")
+}
+
 impl Contents {
+    /// The notice of a network for separate machines that has so many `publishers`.
+    fn notice_with(&self, publishers: usize) -> u16 {
+        self.notice.unwrap_or(if publishers > 0 { publish::NOTICE_SECONDS } else { 0 })
+    }
+
     /// The catalogue that `network` should have been founded with, by this release or an earlier one.
     fn catalogue_expected_of(&self, network: &Network, rules: &'static Rules) -> Result<Catalogue> {
         if self.schema.is_empty() && rules == Rules::V2 {

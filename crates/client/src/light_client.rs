@@ -1,5 +1,6 @@
 //! A client at work on a [`Platform`]: the loop that carries requests, and the pages of an answer.
 
+mod attestation;
 mod cross_check;
 mod following;
 mod schema;
@@ -308,6 +309,8 @@ impl<D: Platform> LightClientOn<D> {
         let mut heard_before = 0;
         let mut calls = Vec::new();
         let mut event = Event::Wake;
+        let began = self.now().steady;
+        let is_awaited = &AtomicBool::new(false);
         let (mut cross_check, mut has_begun) = (None, false);
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
@@ -322,14 +325,21 @@ impl<D: Platform> LightClientOn<D> {
                 (Step::Done(result), then) => return Ok((result?, then)),
                 (Step::Wait { call, until }, _) => (call, until),
             };
-            if let Some(call) = call {
+            if let Some(mut call) = call {
                 called.add(call.server);
                 calls.push(Box::pin(async move {
-                    Event::Returned { server: call.server, result: self.call_place(call, heard, buffers).await }
+                    let (server, has_slept) = (call.server, self.has_slept());
+                    // A GET is for a cache, which cannot answer a nonce.
+                    let asked = (has_slept && !call.body.is_empty()).then(|| self.ask_for_attestation(&mut call));
+                    let result = self.call_place(call, heard, buffers).await;
+                    if has_slept && let Ok(reply) = &result {
+                        self.note_first_reply(reply, asked.flatten());
+                    }
+                    Event::Returned { server, result }
                 }));
             }
             if !mem::replace(&mut has_begun, true) {
-                cross_check = self.begin_cross_check(deadline);
+                cross_check = self.begin_cross_check(deadline.saturating_sub(began), is_awaited);
             }
             let sleep = pin!(self.platform.sleep_until(until));
             let mut next = select(first_to_finish(&mut calls), sleep);
@@ -339,8 +349,10 @@ impl<D: Platform> LightClientOn<D> {
                 polled.map(|next| if let Either::Left((returned, _)) = next { returned } else { Event::Wake })
             })
             .await;
-            if matches!(event, Event::Returned { result: Ok(_), .. }) {
-                self.await_cross_check(cross_check.take(), deadline).await;
+            if matches!(event, Event::Returned { result: Ok(_), .. })
+                && !self.await_cross_check(cross_check.take(), is_awaited, began, deadline).await
+            {
+                event = Event::Wake;
             }
         }
     }

@@ -23,6 +23,7 @@ use bytes::Bytes;
 pub(crate) use route::{Route, SMALL_PAGE_HALVINGS, Turn};
 pub(crate) use schedule::TURN;
 use schedule::{BACKOFF_MIN, CallSchedule};
+use std::sync::OnceLock;
 use std::{
     sync::{
         Arc,
@@ -151,6 +152,8 @@ pub struct Call {
     /// A device that can time TCP's handshake sets this once one has taken [`Self::PROMPT_CONNECT_TIME`], and clears it
     /// if one ends sooner. A kernel answers however busy or silent its server is, so a slow handshake shows a full link.
     pub is_slow_to_connect: Arc<AtomicBool>,
+    /// Present if the call asks for a [`troth_model::Attestation`]. A device puts the value of the reply's header here.
+    pub attestation: Option<Arc<OnceLock<String>>>,
 }
 
 #[derive(Debug)]
@@ -230,6 +233,7 @@ impl Call {
             promised: Arc::default(),
             moved_at: Arc::default(),
             is_slow_to_connect: Arc::default(),
+            attestation: None,
         }
     }
 }

@@ -15,6 +15,7 @@ mod jobs;
 mod junk;
 mod keys;
 mod members;
+mod notices;
 pub(crate) mod partial_build;
 mod paths_ahead;
 pub(crate) mod quota;
@@ -49,7 +50,7 @@ use std::{
 };
 use tables::Tables;
 use troth_model::{
-    Cell, Ending, EpochConfig, Header, Malformed, PublicKey, Reason, Receipt, SignedTransaction, Timestamp,
+    Cell, Ending, EpochConfig, Header, Malformed, Notice, PublicKey, Reason, Receipt, SignedTransaction, Timestamp,
     Transaction, TransactionId, Version,
     system::{headers, receipts},
     wire,
@@ -152,6 +153,10 @@ pub fn block(
     drop(decoded);
     for n in first.len()..candidates.len() {
         run.run_one(&mut tables, n, &candidates[n], signers[n], None)?;
+    }
+    if transition.is_none() && Notice::table_in(parent.catalogue()).is_some() {
+        notices::make_due_change(&mut tables)?;
+        run.revoked.extend(tables.revoked.drain(..));
     }
     let Run { spending, mut ledger, included_bytes, left_out, revoked, .. } = run;
     let in_vain = junk::charge(parent, &mut ledger, time, candidates, &left_out, &may_start)?;

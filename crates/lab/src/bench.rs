@@ -248,7 +248,9 @@ fn run(
     let bad_from = load.setting.start()? + Duration::from_secs(*bad_after_seconds).min(length);
     let watcher = Watcher::connect(Servers::new(network)?)?;
     let liars = runtime.block_on(Liars::start(network, liars, bad_from, None))?;
-    let network = liars.network();
+    let mut network = liars.network().clone();
+    network.publishers.retain(|_| load.setting.visits.is_none_or(|visits| !visits.surveys));
+    let network = &network;
 
     let servers = Servers::new(network)?;
     let company = runtime.block_on(Company::prepare(load, network, &servers, &keys))?;

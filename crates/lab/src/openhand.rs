@@ -11,10 +11,11 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+use troth_cli::cluster::publish;
 use troth_cli::{Interrupt, cluster::local::ClusterError};
 use troth_client::{LightClient, Outcome, Selected, Unsent};
 use troth_database::{Quota, StateBuilder, StateBuilderError};
-use troth_model::{Height, Network, SecretKey, TableId, Value, Version};
+use troth_model::{Height, Network, Notice, SecretKey, TableId, Value, Version};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::{Command, SqlError};
 use troth_testkit::workload::{Entry, Ledger, Memo, Names};
@@ -57,12 +58,11 @@ pub fn found(
     extras: &Extras,
     interrupt: &Interrupt,
 ) -> Result<Network, OpenhandError> {
-    let plan = Plan {
-        catalogue: catalogue(rules).with_quotas_and_governance(),
-        members: MEMBERS,
-        member_name: MEMBER_NAME.into(),
-        servers,
-    };
+    let mut catalogue = catalogue(rules).with_quotas_and_governance();
+    if !extras.publishers.is_empty() {
+        catalogue = Notice::add_table(&catalogue, publish::NOTICE_SECONDS).expect("Openhand's schema leaves room");
+    }
+    let plan = Plan { catalogue, members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
     troth_server::found_with(dir, plan, extras, |genesis| fill_before_first_block(genesis, ledger, interrupt))
 }
 

@@ -11,6 +11,7 @@ use troth_cli::{
     cluster::{
         local,
         local::{Cluster, Ports},
+        publish,
     },
 };
 use troth_model::Network;
@@ -20,6 +21,7 @@ use troth_testkit::workload::Ledger;
 /// A local cluster on free ports and in a temporary folder. Dropping it leaves no process and no file.
 pub struct Sandbox {
     // Fields drop in this order, so the servers stop before their folders go.
+    publisher: Option<publish::Running>,
     cluster: Cluster,
     keys: Keys,
     dir: TempDir,
@@ -32,6 +34,7 @@ pub struct Layout {
     pub servers: usize,
     pub mirrors: usize,
     pub tls: bool,
+    pub has_publisher: bool,
 }
 
 impl Sandbox {
@@ -43,23 +46,37 @@ impl Sandbox {
         servers: usize,
         interrupt: &Interrupt,
     ) -> Result<Self, OpenhandError> {
-        Self::with_layout(binary, ledger, rules, Layout { servers, mirrors: 0, tls: false }, interrupt)
+        Self::with_layout(
+            binary,
+            ledger,
+            rules,
+            Layout { servers, mirrors: 0, tls: false, has_publisher: false },
+            interrupt,
+        )
     }
 
     pub fn with_layout(
         binary: &Path,
         ledger: &Ledger,
         rules: Rules,
-        Layout { servers, mirrors, tls }: Layout,
+        Layout { servers, mirrors, tls, has_publisher }: Layout,
         interrupt: &Interrupt,
     ) -> Result<Self, OpenhandError> {
         let (dir, ports) = (TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?, Ports::reserve()?);
         let (voters, mirrors) = local::loopback_with_mirrors(ports.first(), servers, mirrors)?;
-        openhand::found(dir.path(), ledger, rules, voters, &Extras { mirrors, tls }, interrupt)?;
+        let mut publishers = publish::loopback(ports.first(), voters.len() + mirrors.len());
+        publishers.retain(|_| has_publisher);
+        openhand::found(dir.path(), ledger, rules, voters, &Extras { mirrors, tls, publishers }, interrupt)?;
         let keys = Keys::read(&dir.path().join("keys"))?;
         let mut cluster = Cluster::start(binary, dir.path())?.temporary();
         cluster.wait_until_ready(interrupt)?;
-        Ok(Self { cluster, keys, dir, _ports: ports })
+        let publisher = publish::Running::local(dir.path());
+        let publisher = publisher.map_err(|error| troth_server::Error::Failed(format!("{error:#}")))?;
+        Ok(Self { publisher, cluster, keys, dir, _ports: ports })
+    }
+
+    pub fn stop_publisher(&mut self) {
+        self.publisher = None;
     }
 
     pub fn dir(&self) -> &Path {

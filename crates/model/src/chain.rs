@@ -1,5 +1,6 @@
 //! What validators agree on and sign: the genesis, headers, certificates and time readings.
 
+pub mod attestation;
 pub mod backlog;
 pub mod certificate;
 pub mod epoch;

@@ -24,13 +24,14 @@ mod transaction;
 pub mod wire;
 
 pub use chain::{
+    attestation::Attestation,
     backlog::{BacklogNote, BacklogProof},
     certificate::{HeaderDomain, HeaderId},
     epoch::{EpochConfig, EpochProof},
     freshness::{CLOCK_SKEW_MAX, Coverage, Freshness, Nonce, Stamp, StampDomain, TimeReading},
     header::Header,
     history::{History, Restart},
-    network::{Committee, Genesis, Network, ServerAddress},
+    network::{Checked, Committee, Genesis, Network, Publisher, ServerAddress},
     version::{Height, Version},
 };
 pub use compatibility::{OtherVersion, PEER_VERSION, PROGRAM_VERSION, WIRE_VERSION};
@@ -70,6 +71,7 @@ pub use schema::{
     change::{SchemaChange, SchemaEdit, keyless_reference},
     job::{Job, JobKind, JobStatus},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},
+    notice::{Notice, PendingChange},
     paging::PAGE_ENDS_BYTES_MAX,
     row_rules, system,
     table::{Column, ColumnId, Index, IndexState, Rule, RuleKind, Table},

@@ -60,6 +60,8 @@ pub struct Rules {
     pub withholds_text_from_reasons: bool,
     /// Whether a schema file is refused for a CHECK that PostgreSQL would compute in the writer's time zone.
     pub checks_name_their_zone: bool,
+    /// Whether a network can set a period for which each change of its validators or rules waits. See [`crate::Notice`].
+    pub gives_notice: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -110,6 +112,7 @@ impl Rules {
         has_unicode_case: false,
         withholds_text_from_reasons: false,
         checks_name_their_zone: false,
+        gives_notice: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -161,6 +164,7 @@ impl Rules {
         withholds_text_from_reasons: true,
         checks_name_their_zone: true,
         names_histories: true,
+        gives_notice: true,
         ..*Self::V3
     };
 
@@ -172,7 +176,7 @@ impl Rules {
 
     /// Whether a block may hold any statement that this build can decode.
     pub fn allows_every_statement(&self) -> bool {
-        self.has_governance && self.has_revocable_votes && self.has_unicode_case
+        self.has_governance && self.has_revocable_votes && self.has_unicode_case && self.gives_notice
     }
 
     /// The alphabet of the constraints and views that are declared under these rules.

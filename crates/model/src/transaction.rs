@@ -166,6 +166,11 @@ impl SignedTransaction {
             Statement::Govern(Governance::RevokeVote(_)) if !rules.has_revocable_votes => {
                 Err(Malformed("transaction: REVOKE APPROVAL and REVOKE CONSENT need version 3 of the rules"))
             }
+            Statement::Govern(Governance::Propose { changes, .. })
+                if !rules.gives_notice && changes.iter().any(|change| change.notice().is_some()) =>
+            {
+                Err(Malformed("transaction: SET NOTICE needs version 4 of the rules"))
+            }
             Statement::Govern(_) | Statement::SetScope { .. } if !rules.has_governance => {
                 Err(Malformed("transaction: PROPOSE, APPROVE, ENACT and scopes of keys need version 2 of the rules"))
             }

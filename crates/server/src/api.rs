@@ -1,5 +1,6 @@
 //! The [`Service`] over HTTP.
 
+mod attestations;
 mod cached;
 mod chunks;
 mod encoded;
@@ -63,6 +64,7 @@ use crate::{
         tls::Acceptor,
     },
 };
+use attestations::Attestations;
 use encoded::EncodedRequest;
 use openapi::{BINARY, Binary, Busy, Flags};
 use signature_batches::SignatureBatches;
@@ -223,7 +225,10 @@ fn handler(api: Arc<Api>) -> Handler {
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
         .with_state(api.clone());
+    let attestations = Attestations::new(api.roster.clone());
     Arc::new(move |request| {
+        let attestation = attestations.begin(request.target.query());
+        let is_cross_check = request.target.path() == "/v1/epochs";
         let flags = || RawQuery(request.target.query().map(String::from));
         let response = match (&request.method, request.target.path()) {
             (&Method::POST, "/v1/query") => {
@@ -237,6 +242,16 @@ fn handler(api: Arc<Api>) -> Handler {
                     .boxed()
             }
             _ => request.route(router.clone()).boxed(),
+        };
+        let response = match attestation {
+            Some(attestation) => async move {
+                let response = response.await;
+                // Word of a later epoch must not wait, or slowing the publishers would hide it from a client.
+                let is_urgent = is_cross_check && !response.body.is_empty();
+                if is_urgent { response } else { attestations::attach(response, attestation).await }
+            }
+            .boxed(),
+            None => response,
         };
         match api.roster.moved_at() {
             Some(height) => response.map(move |response| response.telling_of_move(height)).boxed(),

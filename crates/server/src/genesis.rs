@@ -19,7 +19,9 @@ use std::{
     time::UNIX_EPOCH,
 };
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Committee, Genesis, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
+use troth_model::{
+    Catalogue, Committee, Genesis, Hash, Network, PublicKey, Publisher, SecretKey, ServerAddress, Timestamp,
+};
 use troth_trie::DiskStore;
 
 use crate::{
@@ -54,6 +56,8 @@ pub struct Extras {
     pub mirrors: Vec<String>,
     /// A private certificate authority, and a certificate for each server and mirror.
     pub tls: bool,
+    /// Where servers reach each publisher, as `HOST:PORT`. Each gets a folder, `publisher-N`, with its key and `network.json`.
+    pub publishers: Vec<String>,
 }
 
 /// Where others reach one server. Each is `HOST:PORT`, and the host may be a name.
@@ -92,7 +96,13 @@ pub fn found_with<E: From<Error>>(
     let tries = first_state(&draft, &plan, first_rows)?;
     let time = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default());
     let founding = Genesis { time, committee, catalogue: plan.catalogue.hash(), tries };
+    let publisher_keys = Vec::from_iter(extras.publishers.iter().map(|_| new_key()));
+    let publisher = |(key, address): (&SecretKey, &String)| {
+        Ok(Publisher { key: key.public(), url: format!("http://{}", address.parse::<Address>()?) })
+    };
     let network = Network {
+        publishers: publisher_keys.iter().zip(&extras.publishers).map(publisher).collect::<Result<_, Error>>()?,
+        checked: None,
         id: founding.id(),
         servers: https.iter().map(|address| ServerAddress { url: format!("http://{address}") }).collect(),
         tls_roots: Vec::new(),
@@ -113,6 +123,12 @@ pub fn found_with<E: From<Error>>(
     folder::write_network(&draft.network(), &network)?;
     let network = mirrors::add_mirrors(&draft.network(), &extras.mirrors)?;
     let network = if extras.tls { enable_tls(&draft.network())? } else { network };
+    for (number, key) in publisher_keys.iter().enumerate() {
+        let folder = draft.network().join(format!("publisher-{number}"));
+        fs::create_dir(&folder).map_err(cannot("create", &folder))?;
+        folder::write_key(&folder.join("key"), key)?;
+        folder::write_network(&folder, &network)?;
+    }
     draft.publish()?;
     for number in 0..peers.len() {
         // A server whose word this machine cannot keep asks for its operator's.

@@ -15,6 +15,7 @@ mod membership;
 mod memory;
 mod mirror;
 mod p2p;
+mod publisher;
 mod recovery;
 mod settings;
 mod transport;
@@ -36,6 +37,7 @@ pub use lifecycle::platform;
 pub use membership::roster::{network_of_newest_committee, updated_network};
 pub use memory::fit_to_memory;
 pub use mirror::Mirror;
+pub use publisher::Publisher;
 pub use recovery::{
     backup,
     salvage::Salvage,

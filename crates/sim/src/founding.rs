@@ -78,6 +78,8 @@ impl Founded {
             tries: genesis.finish().expect("memory does not fail").tries(),
         };
         let network = Network {
+            publishers: Vec::new(),
+            checked: None,
             id: founding.id(),
             servers: Vec::new(),
             tls_roots: Vec::new(),

@@ -138,6 +138,8 @@ impl TestChain {
         let time = Timestamp(Self::FOUNDED.0 + Self::BLOCK_INTERVAL.as_millis() as u64 * height.0);
         let header = Header { height, time, view: height.0, ..founding.header() };
         let network = Network {
+            publishers: Vec::new(),
+            checked: None,
             id: founding.id(),
             servers: Vec::new(),
             tls_roots: Vec::new(),
@@ -301,6 +303,16 @@ impl TestChain {
     /// What a server would send.
     pub fn reply(&self, query: &Query) -> Result<Vec<u8>, ProveError> {
         self.reply_within(self.budget, query)
+    }
+
+    /// What an honest server sends for `/v1/epochs`, given the part of the target that follows `after=`.
+    pub fn serve_epochs(&self, after: &str) -> Vec<u8> {
+        let epoch = after.trim_end_matches("&brief").parse().expect("the client names an epoch");
+        let proofs = self.trust.proofs().get(epoch..).unwrap_or_default();
+        match after.ends_with("&brief") {
+            true => proofs.last().map(|proof| proof.header.hash().0.into()).unwrap_or_default(),
+            false => troth_model::EpochProof::encode_all(proofs),
+        }
     }
 
     /// What a server would send to a phone, if the servers' clocks said `time`.

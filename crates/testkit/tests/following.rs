@@ -242,7 +242,7 @@ impl Platform for Siege {
         tokio::time::sleep(Duration::from_millis(self.delays_ms[call.server])).await;
         let chain = if call.server == 0 { &self.retired } else { &self.honest };
         let body = match call.target.strip_prefix("/v1/epochs?after=") {
-            Some(epoch) => EpochProof::encode_all(&chain.trust.proofs()[epoch.parse::<usize>().unwrap()..]),
+            Some(rest) => chain.serve_epochs(rest),
             None => {
                 chain.serve(&Request::decode(&call.body).unwrap(), chain.header().time).map_err(|_| Fault::Dropped)?
             }
@@ -288,7 +288,7 @@ async fn besiege_at_distance(honest_ms: u64, retired: TestChain, sleep: Duration
     let ask = async || client.ask(&query()).await.unwrap().warrant.header.header().epoch;
     let (first, second) = tokio::join!(ask(), ask());
     let epochs = [first, second, ask().await];
-    let surveys = targets.lock().unwrap().iter().filter(|target| target.starts_with("/v1/epochs")).count();
+    let surveys = targets.lock().unwrap().iter().filter(|target| target.ends_with("&brief")).count();
     (epochs, surveys)
 }
 
@@ -337,7 +337,7 @@ async fn the_clients_of_one_process_make_one_cross_check_between_them() {
         client.ask(&query()).await.unwrap().warrant.header.header().epoch
     };
     assert_eq!(tokio::join!(ask(), ask(), ask()), (1, 1, 1));
-    assert_eq!(targets.lock().unwrap().iter().filter(|target| target.starts_with("/v1/epochs")).count(), 3);
+    assert_eq!(targets.lock().unwrap().iter().filter(|target| target.ends_with("&brief")).count(), 3);
 }
 
 /// A known issue. A client whose header is under a day old makes no survey.

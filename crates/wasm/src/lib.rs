@@ -89,6 +89,10 @@ impl Core {
         self.light_client.suggest(server);
     }
 
+    pub fn vouch(&self, ms: u32) {
+        self.light_client.vouch_for_committee(Duration::from_millis(ms.into()));
+    }
+
     pub fn resume(&self) {
         self.light_client.resume();
     }

@@ -3,7 +3,7 @@
 use crate::values::field;
 use hex::FromHex;
 use js_sys::Array;
-use troth_model::{Catalogue, Committee, EpochProof, Genesis, Hash, Network, PublicKey, Timestamp};
+use troth_model::{Catalogue, Committee, EpochProof, Genesis, Hash, Network, PublicKey, Publisher, Timestamp};
 use wasm_bindgen::prelude::*;
 
 /// Nothing read here is believed unless it hashes to the id. The addresses stay with the host.
@@ -19,8 +19,12 @@ pub fn read(file: &JsValue) -> Option<Network> {
     let catalogue = bytes(&field(file, "catalogue"))?;
     let epochs = field(file, "epochs");
     let epochs = if epochs.is_undefined() { Vec::new() } else { bytes(&epochs)? };
+    let named = field(file, "publishers").dyn_into::<Array>().unwrap_or_default();
+    let publisher = |one| Some(Publisher { key: PublicKey(bytes(&field(&one, "key"))?), url: String::new() });
     Some(Network {
         epochs,
+        publishers: named.iter().map(publisher).collect::<Option<_>>()?,
+        checked: None,
         id: Hash(bytes(&field(file, "id"))?),
         servers: Vec::new(),
         tls_roots: Vec::new(),

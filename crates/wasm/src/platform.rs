@@ -7,7 +7,7 @@ use js_sys::{JSON, Promise, Uint8Array};
 use std::{
     pin::pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
@@ -76,7 +76,7 @@ impl Platform for Script {
         let time_max = call.time_max();
         let exchange = Running(self.host.call(call.server, call.url.as_deref(), &call.target, call.body));
         let (reply, silence) = (
-            receive(exchange, call.bytes_max, &call.promised, &call.moved_at, heard),
+            receive(exchange, call.bytes_max, &call.promised, &call.moved_at, call.attestation.as_deref(), heard),
             self.sleep_until(self.now().steady + time_max),
         );
         match select(pin!(reply), pin!(silence)).await {
@@ -124,18 +124,23 @@ impl Script {
     }
 }
 
-/// An exchange gives its status first, then the length that it promises, then the height of the last move, and then the pieces of its body.
+/// An exchange gives its status first, then the length that it promises, then the height of the last move, then the
+/// attestation if one was asked for, and then the pieces of its body.
 async fn receive(
     exchange: Running,
     bytes_max: usize,
     promised: &AtomicUsize,
     moved_at: &AtomicU64,
+    attestation: Option<&OnceLock<String>>,
     heard: &AtomicUsize,
 ) -> Result<Delivery, Fault> {
     let next = async || exchange.next().await.map_err(|why| Fault::NotConnected(why.as_string().unwrap_or_default()));
     let (status, mut body) = (next().await?.as_f64().unwrap_or_default() as u16, Body::default());
     promised.store(next().await?.as_f64().unwrap_or_default() as usize, Ordering::Relaxed);
     moved_at.store(next().await?.as_f64().unwrap_or_default() as u64, Ordering::Relaxed);
+    if let Some(slot) = attestation {
+        _ = slot.set(next().await?.as_string().unwrap_or_default());
+    }
     while let Some(piece) = Some(next().await?).filter(|piece| !piece.is_undefined()).map(Uint8Array::unchecked_from_js)
     {
         if piece.length() as usize > bytes_max - body.bytes() {

@@ -3,6 +3,7 @@
 import { connect, type Phone, TrothError } from "troth";
 import { Cell } from "./cell";
 import { connectWithHeadStart } from "./head-start";
+import { msInOffice } from "./published";
 import { remember } from "./remember";
 import { href, type Route } from "./route";
 
@@ -55,10 +56,12 @@ export async function start(invitation?: Invitation): Promise<void> {
       throw error;
     }
   } else {
-    const text = await download(BESIDE).catch(() => undefined);
+    const askedAt = Date.now();
+    const file = await download(BESIDE).catch(() => undefined);
     // Some hosts answer every unknown path with a page.
-    if (!text?.trimStart().startsWith("{")) return;
-    const network = { text, from: BESIDE, phone: await connectWithHeadStart(text) };
+    if (!file?.text.trimStart().startsWith("{")) return;
+    const network = { text: file.text, from: BESIDE, phone: await connectWithHeadStart(file.text) };
+    network.phone.vouch(msInOffice(file.text, file.headers) - Math.abs(Date.now() - askedAt));
     if (invitation && invitation.id !== network.phone.network) return;
     if (!localStorage.getItem(STORED)) remember(STORED, record(network));
     trusted = network;
@@ -112,7 +115,7 @@ export async function fromInvitation({ id, from }: Invitation): Promise<Network>
   if (!isWhole({ id, from })) throw new Error("the link has been cut short or altered. Ask for it again");
   const own = await beside();
   if (own?.phone.network === id) return own;
-  const network = await open(await download(from), from);
+  const network = await open((await download(from)).text, from);
   if (network.phone.network !== id) throw new Error(`the file at ${from} is not the network that the link names`);
   return { ...network, insteadOf: own?.phone.network };
 }
@@ -135,14 +138,14 @@ export async function refresh(): Promise<void> {
     if (before === localStorage.getItem(STORED) && !isReplaced()) remember(STORED, record(own));
     return;
   }
-  const network = await open(await download(from), from);
+  const network = await open((await download(from)).text, from);
   if (network.phone.network !== phone.network) successor.set({ id: network.phone.network, from });
   else if (network.phone.servers.join() !== phone.servers.join()) moved.set(network);
 }
 
 function beside(): Promise<Network | undefined> {
   return download(BESIDE)
-    .then((text) => open(text, BESIDE))
+    .then(({ text }) => open(text, BESIDE))
     .catch(() => undefined);
 }
 
@@ -152,11 +155,11 @@ async function open(text: string, from?: string): Promise<Network> {
 
 const record = ({ text, from }: Network) => JSON.stringify({ text, from });
 
-async function download(url: string): Promise<string> {
+async function download(url: string): Promise<{ text: string; headers: Headers }> {
   const options = { cache: "no-cache", credentials: "omit", signal: AbortSignal.timeout(20_000) } as const;
   const response = await fetch(url, options).catch(() => undefined);
   if (!response?.ok || !response.body) throw new Error(`the network's file could not be fetched from ${url}`);
-  return boundedText(response.body);
+  return { text: await boundedText(response.body), headers: response.headers };
 }
 
 async function boundedText(stream: ReadableStream<Uint8Array>): Promise<string> {

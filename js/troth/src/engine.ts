@@ -214,6 +214,10 @@ export class LocalEngine {
     this.#core.suggest(server);
   }
 
+  async vouch(ms: number) {
+    this.#core.vouch(ms);
+  }
+
   async resume() {
     this.#core.resume();
   }

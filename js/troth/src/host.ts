@@ -50,7 +50,7 @@ export class Host {
     return endingOnTrap(this, sleep(ms));
   }
 
-  /** Gives the reply's status, its promised length or 0, the height of the last move or 0, each piece of its body, and then `undefined`. */
+  /** Gives the reply's status, its promised length or 0, the height of the last move or 0, any attestation that was asked for, each piece of its body, and then `undefined`. */
   call(server: number, learnt: string | undefined, target: string, body: Uint8Array<ArrayBuffer>): Task {
     // An address from the chain is never less private than the one whose place it takes.
     const given = this.servers[server];
@@ -69,6 +69,7 @@ export class Host {
       yield response.status;
       yield Number(response.headers.get("content-length"));
       yield Number(response.headers.get("troth-moved"));
+      if (target.includes("?attest=")) yield response.headers.get("troth-attestation");
       const reader = response.body?.getReader();
       for (let piece = await reader?.read(); piece && !piece.done; piece = await reader?.read()) yield piece.value;
       isOver = true;

@@ -62,15 +62,16 @@ pub fn run(
         schema: Vec::new(),
         load: Vec::new(),
         mapping: Vec::new(),
+        notice: None,
         quotas,
         options: Default::default(),
         source,
     };
     if parties.is_some() || !hosts.is_empty() {
-        return init(Init { dir, parties, servers: hosts, tls: false, contents }, interrupt);
+        return init(Init { dir, parties, servers: hosts, publishers: Vec::new(), tls: false, contents }, interrupt);
     }
     let (servers, _) = local::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), 0)?;
-    let network = found(&dir, servers, &Extras::default(), &contents, interrupt)?;
+    let network = found(&dir, servers, &Extras::default(), &contents, 0, interrupt)?;
     writeln!(io::stdout(), "founded network {}", network.id)?;
     show::note(&format!("Run it with `troth cluster up {0}`. Its members' new keys are in {0}/keys.", dir.display()));
     Ok(())

@@ -1,6 +1,6 @@
 //! Founding from public keys: `troth cluster init --parties`, `troth cluster join` and `troth cluster check`.
 
-use super::{Contents, addresses};
+use super::{Contents, addresses, publish, with_notice};
 use crate::{Interrupt, files, job, show};
 use anyhow::{Context, Result, bail, ensure};
 use std::{
@@ -12,11 +12,11 @@ use std::{
 };
 use troth_client::{LightClient, Limits, Servers};
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Datum, Network, PublicKey, Rules};
+use troth_model::{Catalogue, Datum, Network, PublicKey, Publisher, Rules};
 use troth_server::{Agreement, Parties, Validator};
 
-pub const HELP: &str = "The parties' public keys, on lines of the forms `server [https://]HOST[:PORT] KEY`, `member N KEY` \
-    and `tls-root FILE`. Members are listed in order, from 0";
+pub const HELP: &str = "The parties' public keys, on lines of the forms `server [https://]HOST[:PORT] KEY`, `member N KEY`, \
+    `publisher HOST[:PORT] KEY` and `tls-root FILE`. Members are listed in order, from 0";
 
 #[derive(clap::Args)]
 pub struct Join {
@@ -59,7 +59,7 @@ struct Agreed {
 }
 
 pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt) -> Result<()> {
-    let parties = read(file, contents.catalogue(Rules::NEWEST)?)?;
+    let parties = read(file, contents.catalogue(Rules::NEWEST)?, contents)?;
     let network = parties.found(dir, contents.first_rows_of(&parties, interrupt)?)?;
     writeln!(io::stdout(), "founded {}", summary(&network, &parties))?;
     let file = dir.join("network.json");
@@ -190,7 +190,7 @@ impl Agreed {
                 Rules::NEWEST.version
             ));
         }
-        let parties = read(self.parties()?, self.contents.catalogue_expected_of(&network, rules)?)?;
+        let parties = read(self.parties()?, self.contents.catalogue_expected_of(&network, rules)?, &self.contents)?;
         Ok((network, parties))
     }
 }
@@ -219,12 +219,19 @@ fn summary(network: &Network, parties: &Parties) -> String {
     format!("network {}, with {servers} and {members}", network.id)
 }
 
-fn read(path: &Path, catalogue: Catalogue) -> Result<Parties> {
-    let mut agreement = Agreement { catalogue, servers: Vec::new(), members: Vec::new(), tls_roots: Vec::new() };
+fn read(path: &Path, catalogue: Catalogue, contents: &Contents) -> Result<Parties> {
+    let mut agreement = Agreement {
+        catalogue,
+        servers: Vec::new(),
+        members: Vec::new(),
+        tls_roots: Vec::new(),
+        publishers: Vec::new(),
+    };
     for (number, line) in (1..).zip(files::text(path)?.lines()) {
         read_line(line, path, &mut agreement).with_context(|| format!("{}, line {number}", path.display()))?;
     }
     ensure!(!agreement.members.is_empty(), "{} lists no member, so nobody could ever write", path.display());
+    agreement.catalogue = with_notice(agreement.catalogue, contents.notice_with(agreement.publishers.len()))?;
     Parties::new(agreement).with_context(|| path.display().to_string())
 }
 
@@ -243,6 +250,10 @@ fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
             ensure!(number.parse() == Ok(next), "member {next} must come next; list each member once, in order");
             agreement.members.push(public_key(key)?);
         }
+        ["publisher", address, key] => {
+            let url = format!("http://{}", publish::address(address)?);
+            agreement.publishers.push(Publisher { key: public_key(key)?, url });
+        }
         ["tls-root", file] => {
             let pem = files::text(&path.with_file_name(file))?;
             // All of the file goes into network.json, which is public.
@@ -251,7 +262,7 @@ fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
             ensure!(is_public, "{file} must hold a certificate in PEM, and no key");
             agreement.tls_roots.push(pem);
         }
-        _ => bail!("write `server HOST[:PORT] KEY`, `member N KEY` or `tls-root FILE`"),
+        _ => bail!("write `server HOST[:PORT] KEY`, `member N KEY`, `publisher HOST[:PORT] KEY` or `tls-root FILE`"),
     }
     Ok(())
 }

@@ -21,7 +21,7 @@ impl Precedents {
         const KEY_TAKEN: &str = "one of its keys has been given another role";
         let of_change = |change: &Change| match (change, change.member().and_then(|member| self.members.get(&member))) {
             (Change::Schema(change), _) if change.base != schema => Some("the schema has changed"),
-            (Change::Epoch(_), _) if proposed.height() < self.epoch_start => {
+            (Change::Epoch(_) | Change::Notice { .. }, _) if proposed.height() < self.epoch_start => {
                 Some("it was written for an earlier epoch")
             }
             (Change::AddMember { .. }, Some(_)) => Some("its newcomer's number has been taken"),

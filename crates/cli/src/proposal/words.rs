@@ -36,6 +36,9 @@ fn change(change: &Change, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<S
         Change::DropMember { member } => format!(
             "Drop member {member} for good. It loses its vote, and its own key and all its staff's keys are revoked. Its rows stay."
         ),
+        Change::Notice { seconds } => format!(
+            "Have each later change of the validators, of the rules or of this period wait for {seconds} s after it is enacted."
+        ),
         Change::SetQuota { member, quota: size } => format!("Set the quota of member {member} to {}.", quota(size)),
     }]
 }

@@ -1,17 +1,23 @@
-//! A *cross-check* asks all of a client's addresses for the proofs of later epochs.
+//! A *cross-check* asks all of a client's addresses whether its committee has retired.
 //!
 //! Every reply brings the proofs that the client lacks, but whoever holds retired keys leaves them out. One honest answer to a
 //! cross-check moves the client on, or shows a fork. `docs/guarantees.md` says what that does and does not promise.
 //!
-//! A client that is new or has slept long cross-checks beside its first request, and judges no reply before that is over. So the header
-//! that its home then keeps is also the record that it has cross-checked.
+//! A client that is new or has slept long judges no reply before it has cross-checked, or has had an
+//! [attestation](super::attestation). So the header that its home then keeps is also the record of that. With publishers, it
+//! cross-checks only once a reply has come without one. With none, it does so beside its first request.
+//!
+//! An address answers only with the hash of the last header that it could prove. The first reply usually brings that proof, and
+//! otherwise the client fetches it. No liar can shorten the time that an honest address has for either step.
 
 use super::first_to_finish;
-use crate::{Call, Client, LightClientOn, Now, Platform, trust::cross_checks::Claim};
-use futures_util::future::{Either, FutureExt, select};
+use crate::{Call, Client, Delivery, Fault, LightClientOn, Now, Platform, trust::cross_checks::Claim};
+use futures_util::future::{Either, select};
 use std::{
+    future::poll_fn,
     pin::{Pin, pin},
-    sync::atomic::AtomicUsize,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    task::Poll,
     time::Duration,
 };
 use troth_model::{Reply, Timestamp};
@@ -26,12 +32,18 @@ const CROSS_CHECK_PAUSE: Duration = Duration::from_secs(60 * 60);
 /// How often a request looks whether another's cross-check is over.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-/// A cross-check's calls, and until when they are awaited.
+/// A cross-check that runs beside a request, and when its wait for silent addresses ends. It gives whether any has answered.
 pub(super) type CrossCheck<F> = (Pin<Box<F>>, Duration);
 
+/// A call that has ended, with its result and whether that came with an attestation.
+type Answer = (Call, Result<Delivery, Fault>, bool);
+
+/// Set once a reply waits for the cross-check. Whoever sets it polls the cross-check next.
+pub(super) type IsAwaited = AtomicBool;
+
 impl<D: Platform> LightClientOn<D> {
-    /// Has it make its own cross-check at its next request, whatever its home holds and whatever other clients of this process
-    /// have done. A benchmark's clients stand for separate devices that are new or have slept for days.
+    /// Has it count as new at its next request, whatever its home holds and whatever other clients of this process have done.
+    /// A benchmark's clients stand for separate devices that are new or have slept for days.
     #[doc(hidden)]
     pub fn cross_check_alone(&self) {
         let mut client = self.client();
@@ -39,45 +51,75 @@ impl<D: Platform> LightClientOn<D> {
         client.cross_checks.lock().presumes_sleep = true;
     }
 
-    /// Begins a cross-check if one is due, unless another request has just begun one.
-    pub(super) fn begin_cross_check(&self, deadline: Duration) -> Option<CrossCheck<impl Future<Output = ()>>> {
-        let claim = self.has_slept().then(|| self.client().cross_checks.claim())??;
-        Some(self.cross_check(Some(claim), WAIT_AFTER_SLEEP, deadline))
+    /// Begins a cross-check if one is due, unless an attestation may come or another request has just begun one.
+    /// The request has so much `time` in all.
+    pub(super) fn begin_cross_check(
+        &self,
+        time: Duration,
+        is_awaited: &IsAwaited,
+    ) -> Option<CrossCheck<impl Future<Output = bool>>> {
+        let claim = (self.has_slept() && !self.has_publishers()).then(|| self.client().cross_checks.claim())??;
+        let calls = Box::pin(self.cross_check(Some(claim), WAIT_AFTER_SLEEP, time, is_awaited));
+        Some((calls, self.now().steady + WAIT_AFTER_SLEEP.min(time / 2)))
     }
 
-    /// Returns once a reply may be judged. A request passes its `own` cross-check, unless that has ended.
+    /// Returns whether a reply may be judged, or false at the `deadline`. A request passes its `own` cross-check, unless that
+    /// has ended, and when it `began`.
     pub(super) async fn await_cross_check(
         &self,
-        own: Option<CrossCheck<impl Future<Output = ()>>>,
+        own: Option<CrossCheck<impl Future<Output = bool>>>,
+        is_awaited: &IsAwaited,
+        began: Duration,
         deadline: Duration,
-    ) {
-        if let Some(cross_check) = own.filter(|(_, until)| self.now().steady < *until) {
-            return self.finish_cross_check(cross_check).await;
+    ) -> bool {
+        is_awaited.store(true, Relaxed);
+        if let Some((calls, until)) = own {
+            // One that nobody answered before this reply came was made offline, and counts for nothing.
+            let was_in_time = self.now().steady < until;
+            if calls.await || was_in_time {
+                self.note_cross_checked();
+            }
         }
-        // The other request may be dropped or never polled again, and a cross-check that was made offline counts for nothing.
-        let began = self.now().steady;
-        let patience_ends = began + WAIT_WHEN_BEHIND.min(deadline.saturating_sub(began) / 2);
+        // The other request may be dropped, or never polled again.
+        let now = self.now().steady;
+        let patience_ends = now + WAIT_WHEN_BEHIND.min(deadline.saturating_sub(now) / 2);
         while self.has_slept() {
             let claim = self.client().cross_checks.claim();
             let now = self.now().steady;
             if claim.is_some() || now >= patience_ends {
-                return self.finish_cross_check(self.cross_check(claim, WAIT_AFTER_SLEEP, deadline)).await;
+                // With publishers this is the first cross-check, and a liar that holds its reply back must not shorten it.
+                let time = deadline.saturating_sub(if self.has_publishers() { began } else { now });
+                let calls = Box::pin(self.cross_check(claim, WAIT_AFTER_SLEEP, time, is_awaited));
+                if let Either::Right(_) = select(calls, pin!(self.platform.sleep_until(deadline))).await {
+                    return false;
+                }
+                self.note_cross_checked();
+                break;
             }
             self.platform.sleep_until(now + LOOK_EVERY).await;
         }
+        true
     }
 
     /// For a client that [was told a time long past](Client::needs_cross_check).
     pub(super) async fn cross_check_at_length(&self, deadline: Duration) {
         let claim = self.client().cross_checks.claim();
-        self.finish_cross_check(self.cross_check(claim, WAIT_WHEN_BEHIND, deadline)).await;
+        let time = deadline.saturating_sub(self.now().steady);
+        Box::pin(self.cross_check(claim, WAIT_WHEN_BEHIND, time, &IsAwaited::new(true))).await;
+        self.note_cross_checked();
         let now = self.now();
         self.client().cross_checks.lock().ended_at_length = Some(now.wall);
     }
 
-    async fn finish_cross_check(&self, (mut calls, until): CrossCheck<impl Future<Output = ()>>) {
-        select(calls.as_mut(), pin!(self.platform.sleep_until(until))).await;
-        self.note_cross_checked();
+    /// Takes in the proofs of epochs in the `reply` to a call, and then its attestation, which is of the epoch that they lead to.
+    pub(super) fn note_first_reply(&self, reply: &Delivery, asked: Option<super::attestation::Asked>) {
+        if let Ok(reply) = Reply::decode(&reply.body) {
+            // Rivals of known proofs are left to the judging of the reply, which knows from which epoch on it asked for them.
+            _ = self.client().follow(reply.epochs, u64::MAX);
+        }
+        if self.client().is_attested(asked) {
+            self.note_cross_checked();
+        }
     }
 
     fn note_cross_checked(&self) {
@@ -85,62 +127,118 @@ impl<D: Platform> LightClientOn<D> {
         self.client().cross_checks.lock().ended = Some(now.wall);
     }
 
-    /// It leaves the request at least half of its time. On a slow link, its calls go on for as long as none has been answered.
-    fn cross_check(
+    /// Returns whether any address has answered. Of a request's `time` it takes at most half, and a third more if it must
+    /// fetch proofs. On a slow link, its calls go on for as long as none has been answered and no reply waits.
+    async fn cross_check(
         &self,
         mut claim: Option<Claim>,
         wait: Duration,
-        deadline: Duration,
-    ) -> CrossCheck<impl Future<Output = ()>> {
-        let now = self.now().steady;
-        let until = now + wait.min(deadline.saturating_sub(now) / 2);
-        let (epoch, places) = {
-            let client = self.client();
-            (client.signature_cache.trust().epoch(), client.selector.servers())
-        };
-        let calls = async move {
-            let (unread, mut calls, mut is_answered) = (&AtomicUsize::new(0), Vec::new(), false);
-            for place in 0..places {
-                for url in self.client().urls_of(place) {
-                    let url = url.map(String::from);
-                    let call = Call::new(place, format!("/v1/epochs?after={epoch}"), Vec::new());
-                    calls.push(Box::pin(
-                        self.platform.call(Call { url, bytes_max: Reply::EPOCHS_BYTES_MAX, ..call }, unread),
-                    ));
+        time: Duration,
+        is_awaited: &IsAwaited,
+    ) -> bool {
+        let began = self.now().steady;
+        let epoch = self.client().last_checked_epoch();
+        let target = format!("/v1/epochs?after={epoch}");
+        let mut calls = Vec::new();
+        let places = self.client().selector.servers();
+        for place in 0..places {
+            for url in self.client().urls_of(place) {
+                let call = Call::new(place, target.clone(), Vec::new());
+                let call = Call { url: url.map(String::from), bytes_max: Reply::EPOCHS_BYTES_MAX, ..call };
+                calls.push(Box::pin(self.ask_about_epochs(call, true)));
+            }
+        }
+        // The addresses that may have proofs, each with the hash that it has named.
+        let mut leads = Vec::new();
+        let mut is_answered = false;
+        let mut until = Some(began + wait.min(time / 2));
+        while !calls.is_empty() {
+            let is_late = until.is_none();
+            let ends = || is_late && (is_answered || is_awaited.load(Relaxed));
+            match self.next_answer(&mut calls, until, ends).await {
+                Some((_, _, true)) => {
+                    self.note_cross_checked();
+                    return true;
+                }
+                Some((call, Ok(reply), _)) => {
+                    is_answered = true;
+                    leads.extend((!reply.body.is_empty()).then(|| (call, <[u8; 32]>::try_from(&reply.body[..]).ok())));
+                }
+                // A server of Troth 0.2.1 gives only whole proofs.
+                Some((call, Err(Fault::Refused { status: 400, .. }), _)) => {
+                    is_answered = true;
+                    leads.push((call, None));
+                }
+                Some(_) => {}
+                None if is_late || is_answered => break,
+                None => {
+                    until = None;
+                    drop(claim.take());
                 }
             }
-            let mut late = pin!(self.platform.sleep_until(until));
-            let mut is_late = false;
-            while !calls.is_empty() {
-                let next = first_to_finish(&mut calls);
-                let reply = if is_late {
-                    let reply = if is_answered { next.now_or_never() } else { Some(next.await) };
-                    let Some(reply) = reply else { break };
-                    reply
-                } else if let Either::Left((reply, _)) = select(next, late.as_mut()).await {
-                    reply
-                } else if is_answered {
-                    break;
-                } else {
-                    is_late = true;
-                    drop(claim.take());
-                    continue;
-                };
-                if let Ok(reply) = reply {
+        }
+        calls.clear();
+
+        // The first lead has a head start, since its proofs usually settle all the others.
+        let wait = wait.min(time / 4);
+        let is_open = |hash: Option<[u8; 32]>| hash.is_none_or(|hash| !self.client().knows_end_of_epoch(hash));
+        if leads.iter().any(|&(_, hash)| is_open(hash)) {
+            self.next_answer(&mut calls, Some(began + time / 4), || is_awaited.load(Relaxed)).await;
+        }
+        let mut fetching = Vec::new();
+        for (count, wait) in [(1, wait / 4), (usize::MAX, wait)] {
+            leads.retain(|&(_, hash)| is_open(hash));
+            for (call, hash) in leads.drain(..count.min(leads.len())) {
+                fetching.push(hash);
+                calls.push(Box::pin(self.ask_about_epochs(call, false)));
+            }
+            let until = Some(self.now().steady + wait);
+            while !calls.is_empty() && fetching.iter().any(|&hash| is_open(hash)) {
+                let Some((_, result, _)) = self.next_answer(&mut calls, until, || false).await else { break };
+                if let Ok(reply) = result {
                     // A false proof counts for nothing. A fork stays in the client's memory, which the next step stores.
                     _ = self.client().follow(&reply.body, epoch);
-                    is_answered = true;
                 }
             }
-            if is_answered {
-                self.note_cross_checked();
-            }
-        };
-        (Box::pin(calls), until)
+        }
+        if is_answered {
+            self.note_cross_checked();
+        }
+        is_answered
     }
 
-    /// A client with one address learns nothing by a cross-check that a reply would not tell it.
-    fn has_slept(&self) -> bool {
+    /// Makes `call` as it is, or asks only for the hash that its proofs would end with.
+    async fn ask_about_epochs(&self, call: Call, is_brief: bool) -> Answer {
+        let mut sent = call.clone();
+        let asked = is_brief.then(|| {
+            sent.target += "&brief";
+            self.ask_for_attestation(&mut sent)
+        });
+        let result = self.platform.call(sent, &AtomicUsize::new(0)).await;
+        let is_attested = self.client().is_attested(asked.flatten());
+        (call, result, is_attested)
+    }
+
+    /// Returns the next of `calls` to end. It returns `None` at `until`, or once it is polled while `ends` holds.
+    async fn next_answer(
+        &self,
+        calls: &mut Vec<Pin<Box<impl Future<Output = Answer>>>>,
+        until: Option<Duration>,
+        ends: impl Fn() -> bool,
+    ) -> Option<Answer> {
+        let mut next = first_to_finish(calls);
+        let mut late = pin!(until.map(|until| self.platform.sleep_until(until)));
+        poll_fn(|context| match Pin::new(&mut next).poll(context) {
+            Poll::Ready(answer) => Poll::Ready(Some(answer)),
+            Poll::Pending if ends() => Poll::Ready(None),
+            Poll::Pending => late.as_mut().as_pin_mut().map_or(Poll::Pending, |late| late.poll(context)).map(|()| None),
+        })
+        .await
+    }
+
+    /// Whether it needs a cross-check or an attestation. A client with one address learns nothing by a cross-check that a reply
+    /// would not tell it.
+    pub(super) fn has_slept(&self) -> bool {
         let (now, client) = (self.now(), self.client());
         let record = client.cross_checks.lock();
         let newest = client.memory.newest.as_ref().filter(|_| !record.presumes_sleep);
@@ -148,6 +246,7 @@ impl<D: Platform> LightClientOn<D> {
         client.selector.servers() > 1
             && !client.limits.undated
             && known.is_none_or(|time| now.wall.since(time) > BEHIND_MAX)
+            && client.vouched.is_none_or(|(from, time)| now.since(from) >= time)
     }
 }
 
@@ -158,5 +257,17 @@ impl Client {
         now.wall.since(time) > BEHIND_MAX
             && !self.limits.undated
             && !self.cross_checks.lock().ended_at_length.is_some_and(is_recent)
+    }
+
+    /// The epoch of its `network.json`, or of its newest header. It may know later ones only from a liar's first reply, and an
+    /// honest address that was asked about those would see nothing wrong.
+    fn last_checked_epoch(&self) -> u64 {
+        let of_header =
+            self.memory.newest.as_ref().map(|newest| newest.header().epoch + u64::from(newest.ends_epoch()));
+        self.signature_cache.listed().epoch().max(of_header.unwrap_or(0))
+    }
+
+    fn knows_end_of_epoch(&self, hash: [u8; 32]) -> bool {
+        self.signature_cache.trust().proofs().iter().rev().any(|proof| proof.header.hash().0 == hash)
     }
 }

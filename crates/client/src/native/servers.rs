@@ -24,7 +24,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use troth_model::{Catalogue, Height, Network};
+use troth_model::{Attestation, Catalogue, Height, Network};
 use troth_verify::Rejection;
 
 /// The header of a reply that [`Call::moved_at`] is taken from.
@@ -426,7 +426,11 @@ impl Servers {
         self.watcher.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
         let (server, called) = (&self.servers[call.server], Instant::now());
         let (bytes_max, promised, moved_at) = (call.bytes_max, call.promised.clone(), call.moved_at.clone());
+        let attestation = call.attestation.clone();
         let note_head = |reply: &Arriving| {
+            if let Some((slot, value)) = attestation.zip(reply.head.headers.get(Attestation::HEADER)) {
+                slot.get_or_init(|| value.to_str().unwrap_or_default().into());
+            }
             promised.store(reply.body.size_hint().lower().try_into().unwrap_or(usize::MAX), Ordering::Relaxed);
             let height = reply.head.headers.get(MOVED_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
             moved_at.store(height.unwrap_or_default(), Ordering::Relaxed);

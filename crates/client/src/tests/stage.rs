@@ -62,6 +62,8 @@ impl Stage {
         let committee = Committee(keys.iter().map(SecretKey::public).collect());
         let founding = Genesis { time: START, committee, catalogue: catalogue.hash(), tries: tries(&catalogue).hash() };
         let network = Network {
+            publishers: Vec::new(),
+            checked: None,
             id: founding.id(),
             servers: Vec::new(),
             tls_roots: Vec::new(),

@@ -28,6 +28,8 @@ pub struct Client {
     pub(crate) selector: ServerSelector,
     pub(crate) dialling: Dialling,
     pub(crate) cross_checks: CrossChecks,
+    /// From when, and for how long, its caller has vouched for the committee of its `network.json`.
+    pub(crate) vouched: Option<(Now, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -130,6 +132,7 @@ impl Client {
             limits,
             selector,
             dialling: Dialling::default(),
+            vouched: None,
         }
     }
 

@@ -5,7 +5,9 @@
 
 use super::cross_checks::CrossChecks;
 use std::sync::{Arc, RwLock};
-use troth_model::{BacklogNote, Catalogue, EpochProof, Header, Height, Network, Nonce, Reply, TimeReading, Timestamp};
+use troth_model::{
+    BacklogNote, Catalogue, EpochProof, Header, Height, Network, Nonce, PublicKey, Reply, TimeReading, Timestamp,
+};
 use troth_verify::{CertifiedHeader, Rejection, Stamped, TrustAnchor};
 
 /// How many of the latest heights are kept.
@@ -21,6 +23,8 @@ pub struct SignatureCache {
     listed: TrustAnchor,
     newest: RwLock<Arc<TrustAnchor>>,
     pub(crate) cross_checks: CrossChecks,
+    /// The keys of the publishers that `network.json` names.
+    pub(crate) publishers: Vec<PublicKey>,
     recent: [RwLock<Option<CertifiedHeader>>; RECENT],
     batches: [RwLock<Option<Stamped>>; BATCHES],
     notes: [RwLock<Option<BacklogNote>>; NOTES],
@@ -31,7 +35,15 @@ impl SignatureCache {
         let (recent, batches) = ([const { RwLock::new(None) }; RECENT], [const { RwLock::new(None) }; BATCHES]);
         let (listed, notes) = (TrustAnchor::new(network)?, [const { RwLock::new(None) }; NOTES]);
         let newest = RwLock::new(listed.clone().into());
-        Ok(Self { listed, newest, cross_checks: CrossChecks::default(), recent, batches, notes })
+        Ok(Self {
+            listed,
+            newest,
+            cross_checks: CrossChecks::default(),
+            publishers: network.publishers.iter().map(|publisher| publisher.key).collect(),
+            recent,
+            batches,
+            notes,
+        })
     }
 
     /// The anchor of the newest epoch that any of its clients knows.

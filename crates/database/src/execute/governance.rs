@@ -3,7 +3,7 @@
 //! An approval is stored with the key that gave it, and counts only while that key is a member's own. So replacing a stolen
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
-use super::{Failure, Signer, epochs, jobs, keys, members, servers, tables::Tables, votes};
+use super::{Failure, Signer, jobs, keys, members, notices, servers, tables::Tables, votes};
 use crate::{price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
 use troth_model::{
@@ -109,7 +109,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     let (proposal, bytes) = find_open(tables, ids, id)?;
     let mut row = row::decode(tables.table(ids.proposals)?, &bytes)?;
     members::check(tables, ids, &proposal.changes, members::since(&row)?, None)?;
-    let catalogue = catalogue_after(tables, &proposal.changes)?;
+    let mut catalogue = catalogue_after(tables, &proposal.changes)?;
 
     let mut found = 0;
     let of_proposal = Condition::equal(approvals::PROPOSAL, Value::Bytes(id.0.to_vec()));
@@ -126,9 +126,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
         return Err(Failure::Rejected(Reason::TooFewApprovals { found, needed }));
     }
 
-    let epoch_change = proposal.changes.iter().find_map(Change::epoch);
-    let proposed = members::since(&row)?;
-    let next_epoch = epoch_change.map(|change| servers::check_ready(tables, change, proposed)).transpose()?;
+    let epoch_plan = notices::plan(tables, id, &proposal.changes, members::since(&row)?, &mut catalogue)?;
 
     // A member chooses its staff's keys, and so what it costs to remove them. That must not save it from being dropped.
     // The limits on keys and on changes bound the work.
@@ -142,10 +140,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     row[proposals::ENACTED_AT.index()] = Cell::Int(tables.seconds());
     tables.add(ids.proposals, &row)?;
     // Nothing can reject the transaction from here on, so this needs no undoing.
-    if let Some((change, (ids, next))) = epoch_change.zip(next_epoch) {
-        servers::apply(tables, ids, change)?;
-        epochs::end(tables, ids, next)?;
-    }
+    epoch_plan.carry_out(tables)?;
     if catalogue.is_some() {
         tables.next_catalogue = catalogue;
     }
@@ -161,13 +156,24 @@ fn catalogue_after(tables: &mut Tables, changes: &[Change]) -> Result<Option<Cat
     change.apply(catalogue).map(Some).map_err(Failure::Rejected)
 }
 
-/// The proposal and its row, unless it has been enacted or has expired.
-fn find_open(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(Proposal, Arc<[u8]>), Failure> {
+/// The changes of a proposal that has been enacted.
+pub(super) fn changes_of(tables: &mut Tables, id: Hash) -> Result<Vec<Change>, Failure> {
+    let ids = tables.schema().governance.ok_or(Failure::Rejected(Reason::NoGovernance))?;
+    Ok(find(tables, ids, id)?.0.changes)
+}
+
+fn find(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(Proposal, Arc<[u8]>), Failure> {
     let found = tables.get(ids.proposals, &[Cell::Null, Cell::Null, Cell::Bytes(&id.0)])?;
     let bytes = found.ok_or(Failure::Rejected(Reason::UnknownProposal { id }))?;
     let row = row::decode(tables.table(ids.proposals)?, &bytes)?;
     let encoded = row::cell(&row, proposals::ENCODED).bytes().unwrap_or_default();
-    let proposal: Proposal = wire::decode(encoded, row::BYTES_MAX, "proposal")?;
+    Ok((wire::decode(encoded, row::BYTES_MAX, "proposal")?, bytes.clone()))
+}
+
+/// The proposal and its row, unless it has been enacted or has expired.
+fn find_open(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(Proposal, Arc<[u8]>), Failure> {
+    let (proposal, bytes) = find(tables, ids, id)?;
+    let row = row::decode(tables.table(ids.proposals)?, &bytes)?;
     if row::cell(&row, proposals::ENACTED_AT) != Cell::Null {
         Err(Failure::Rejected(Reason::AlreadyEnacted { id }))
     } else if tables.seconds() >= proposal.expires_at {

@@ -31,7 +31,7 @@ pub struct Visits {
     /// Whether the crowd is [the impatient one](super::impatient), in place of real visitors.
     #[serde(default)]
     pub impatient: bool,
-    /// Whether each visitor asks all servers for proofs of epochs. A real one does so anyway.
+    /// Whether each visitor knows of no publisher, and so cross-checks.
     #[serde(default)]
     pub surveys: bool,
 }

@@ -61,7 +61,7 @@ impl Site {
             member_name: openhand::MEMBER_NAME.into(),
             servers: addresses.clone(),
         };
-        let extras = Extras { mirrors, tls: false };
+        let extras = Extras { mirrors, ..Extras::default() };
         let network = troth_server::found_with(dir, plan, &extras, |_| Ok::<_, OpenhandError>(()))?;
 
         let door = |server: &ServerAddress| runtime.block_on(Relay::start(host(&server.url)));

@@ -145,9 +145,14 @@ struct Adversity {
     impatient: bool,
     // This makes each visit cost every server a handshake. It is off because it takes a socket for each server. Turn it on to
     // judge a crowd of strangers. See journal/2027-01-09-four-surges.md.
-    /// With --visits: each donor first asks every server for changes of validators, even an impatient one
+    /// With --visits: each donor knows of no publisher, and so first asks every server for changes of validators
     #[arg(long, requires = "visits")]
     surveys: bool,
+    // This shows what clients cost when every publisher has failed. It is a measurement, and has no gain. See
+    // journal/2027-01-10-publishers.md.
+    /// Stop the network's publisher before the load begins
+    #[arg(long, requires = "visits", conflicts_with_all = ["found", "network", "impatient"])]
+    publisher_down: bool,
     // This shows what hedges cost: in one run at the peak with three servers dead, no query failed without them. It is
     // off because real clients hedge, and without that the p99 on new connections was 1,843 ms. Turn it on only to
     // compare. See journal/2027-01-05-three-dead-servers-still-collapse-the-peak.md.
@@ -179,6 +184,9 @@ struct Elsewhere {
     /// With --found: where phones reach a mirror. Give one for each
     #[arg(long = "mirror", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = cluster::addresses, requires = "found")]
     mirror_addresses: Vec<Addresses>,
+    /// With --found: where servers reach a publisher. Give one for each
+    #[arg(long = "publisher", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = cluster::publish::address, requires = "found")]
+    publishers: Vec<String>,
     /// Run nothing, but build the state that --found built, in a server's folder that was copied without its `data`.
     /// Give the same --seed, --rows, --ids, --history and --work. Do this on all servers or none, since each forgets its votes
     #[arg(long, value_name = "DIR", requires_all = ["keys", "seed"], conflicts_with_all = ["found", "network", "merge", "save", "plots"])]
@@ -245,8 +253,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.plots.iter().try_for_each(|dir| fs::create_dir_all(dir).with_context(|| cannot_write(dir)))?;
     let run = match args.elsewhere {
         _ if !args.merge.is_empty() => merge(&args.merge)?,
-        Elsewhere { found: Some(dir), addresses, mirror_addresses, .. } => {
-            return found(&dir, &ledger, rules, addresses, mirror_addresses, args.tls, &interrupt);
+        Elsewhere { found: Some(dir), addresses, mirror_addresses, publishers, .. } => {
+            let mirrors = Vec::from_iter(mirror_addresses.into_iter().map(|mirror| mirror.http));
+            return found(&dir, &ledger, rules, addresses, &Extras { mirrors, tls: args.tls, publishers }, &interrupt);
         }
         Elsewhere { genesis: Some(dir), keys: Some(keys), .. } => {
             openhand::rebuild_genesis(&dir, &ledger, &Keys::read(&keys)?, &interrupt)?;
@@ -258,13 +267,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             bench::remote(&network, keys, ledger, &load, &interrupt, show_progress)?
         }
         Elsewhere { keys: Some(_), .. } => anyhow::bail!("--keys goes with --network or --genesis"),
-        _ => local(
-            ledger,
-            rules,
-            Layout { servers: args.servers, mirrors: args.mirrors, tls: args.tls },
-            &load,
-            &interrupt,
-        )?,
+        _ => {
+            let has_publisher = load.setting.visits.is_some_and(|visits| !visits.impatient);
+            let layout = Layout { servers: args.servers, mirrors: args.mirrors, tls: args.tls, has_publisher };
+            local(ledger, rules, layout, args.adversity.publisher_down, &load, &interrupt)?
+        }
     };
     // A run that cannot be saved is still reported.
     let saved = save.map(|file| run.save(file)).transpose().context("cannot save the run");
@@ -333,12 +340,22 @@ impl Args {
     }
 }
 
-fn local(ledger: Ledger, rules: Rules, layout: Layout, load: &Load, interrupt: &Interrupt) -> Result<Run> {
+fn local(
+    ledger: Ledger,
+    rules: Rules,
+    layout: Layout,
+    is_publisher_down: bool,
+    load: &Load,
+    interrupt: &Interrupt,
+) -> Result<Run> {
     let Layout { servers, mirrors, .. } = layout;
     Role::check(&load.setting.liars, servers + mirrors)?;
     let (rows, started) = (show::count(ledger.scale().rows, "row"), Instant::now());
     show::note(&format!("Founding {} with {rows} from seed {}", show::count(servers as u64, "server"), ledger.seed()));
-    let sandbox = Sandbox::with_layout(&load.setting.binary, &ledger, rules, layout, interrupt)?;
+    let mut sandbox = Sandbox::with_layout(&load.setting.binary, &ledger, rules, layout, interrupt)?;
+    if is_publisher_down {
+        sandbox.stop_publisher();
+    }
     show::note(&format!("Ready in {} after {}", sandbox.dir().display(), show::duration(started.elapsed())));
     announce(load);
     Ok(bench::local(&sandbox, ledger, load, interrupt, show_progress)?)
@@ -379,12 +396,10 @@ fn found(
     ledger: &Ledger,
     rules: Rules,
     addresses: Vec<Addresses>,
-    mirrors: Vec<Addresses>,
-    tls: bool,
+    extras: &Extras,
     interrupt: &Interrupt,
 ) -> Result<ExitCode> {
-    let mirrors = Vec::from_iter(mirrors.into_iter().map(|mirror| mirror.http));
-    cluster::describe(dir, &openhand::found(dir, ledger, rules, addresses, &Extras { mirrors, tls }, interrupt)?)?;
+    cluster::describe(dir, &openhand::found(dir, ledger, rules, addresses, extras, interrupt)?)?;
     let (dir, seed, rows) = (dir.display(), ledger.seed(), ledger.scale().rows);
     let ids = if ledger.scale().ids == Ids::Random { " --ids random" } else { "" };
     let history = if ledger.scale().has_history { " --history" } else { "" };

@@ -50,7 +50,8 @@ fn play(app: Option<App>, interrupt: &Interrupt) -> Result<()> {
     let ledger = Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now())).with_names(&names::NAMES).with_own_ids();
     story::open(&ledger, SERVERS);
     let binary = troth_cli::lab::troth_binary()?;
-    let sandbox = Sandbox::start(&binary, &ledger, Rules::Safeguarded, SERVERS, interrupt)?;
+    let layout = crate::Layout { servers: SERVERS, mirrors: 0, tls: false, has_publisher: true };
+    let sandbox = Sandbox::with_layout(&binary, &ledger, Rules::Safeguarded, layout, interrupt)?;
     let (story, phone) =
         (Story::new(&sandbox, now()), LightClient::new(&Servers::new(sandbox.network())?, Limits::default()));
     let runtime = Runtime::new()?;

@@ -5,7 +5,10 @@ use axum::{
     Router,
     body::{Body, Bytes},
     extract::{DefaultBodyLimit, State},
-    http::{Method, StatusCode, Uri, header::CONTENT_LENGTH},
+    http::{
+        HeaderName, Method, StatusCode, Uri,
+        header::{ACCESS_CONTROL_EXPOSE_HEADERS, CONTENT_LENGTH},
+    },
     response::{IntoResponse, Response},
 };
 use futures_util::{StreamExt, stream};
@@ -19,7 +22,7 @@ use std::{
 };
 use tokio::time::sleep;
 use troth_client::HttpClient;
-use troth_model::{Catalogue, Request, Submission, wire};
+use troth_model::{Attestation, Catalogue, Request, Submission, wire};
 use troth_server::cors;
 
 const QUERY: &str = "/v1/query";
@@ -77,10 +80,17 @@ impl Proxy {
             return Ok(cors::preflight());
         }
         let path = uri.path();
-        let truth = self.relay(method, uri.path_and_query().map_or(path, |target| target.as_str()), body.clone());
+        let target = uri.path_and_query().map_or(path, |target| target.as_str());
         let Some(lie) = lie else {
-            return Ok(truth.await?.into_response());
+            // Only the truth comes with a publisher's attestation.
+            let (head, reply) = self.fetch(method, target, body).await?.into_parts();
+            let attestation = head.headers.get(Attestation::HEADER).map(|value| {
+                let name = HeaderName::from_static(Attestation::HEADER);
+                [(ACCESS_CONTROL_EXPOSE_HEADERS, name.clone().into()), (name, value.clone())]
+            });
+            return Ok((attestation, reply).into_response());
         };
+        let truth = self.relay(method, target, body.clone());
         let (request, transaction) = match (path, Request::decode(&body), Submission::decode(&body)) {
             (QUERY, Ok(request), _) => (request, None),
             (SUBMIT, _, Ok(submission)) => (submission.request, Some(submission.transaction)),
@@ -142,12 +152,14 @@ impl Proxy {
     }
 
     async fn relay(&self, method: Method, path: &str, body: Bytes) -> Relayed {
+        Ok(self.fetch(method, path, body).await?.into_body())
+    }
+
+    async fn fetch(&self, method: Method, path: &str, body: Bytes) -> Relayed<axum::http::Response<Bytes>> {
         let request = axum::http::Request::builder().method(method).uri(format!("{}{path}", self.honest_url));
         let response = self.http.fetch(request.body(body)).await;
         let response = response.map_err(|fault| (StatusCode::BAD_GATEWAY, fault.to_string().into()))?;
-        let status = response.status();
-        let body = response.into_body();
-        if status.is_success() { Ok(body) } else { Err((status, body)) }
+        if response.status().is_success() { Ok(response) } else { Err((response.status(), response.into_body())) }
     }
 }
 

@@ -84,6 +84,28 @@ pub struct Network {
     /// `servers` starts with the validators of the epoch that they lead to, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty", with = "hex")]
     pub epochs: Vec<u8>,
+    /// Those whose [`crate::Attestation`] spares a client its cross-check. They are not part of the id, but they are trusted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub publishers: Vec<Publisher>,
+    /// Set by the publisher that wrote the file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked: Option<Checked>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publisher {
+    pub key: PublicKey,
+    /// Where servers reach it. Clients never call it.
+    pub url: String,
+}
+
+/// When a quorum last confirmed the file's committee, and until when that cannot have retired. Both are by the network's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checked {
+    #[serde(rename = "at_ms")]
+    pub at: Timestamp,
+    #[serde(rename = "until_ms")]
+    pub until: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -288,7 +288,7 @@ pub fn tables() -> Vec<Table> {
     vec![receipts, headers, keys]
 }
 
-fn table<const N: usize>(name: &str, columns: [Column; N]) -> Table {
+pub(super) fn table<const N: usize>(name: &str, columns: [Column; N]) -> Table {
     let mut table = Table::new(&format!("{PREFIX}{name}"));
     table.columns.extend(columns);
     table.rules.push(Rule { name: format!("{}_system", table.name), kind: RuleKind::System });

@@ -63,6 +63,10 @@ pub enum Change {
     Schema(SchemaChange) = 3,
     /// It makes its block the last of the epoch.
     Epoch(EpochChange) = 4,
+    /// Sets the period of [`crate::Notice`].
+    Notice {
+        seconds: u16,
+    } = 104,
 }
 
 /// What the members approve, as the network stores it.
@@ -127,7 +131,9 @@ impl Proposal {
         } else if changes.iter().filter_map(Change::schema).count() > 1 {
             // The first would move the base of the second.
             return Err(Reason::SchemaHasChanged);
-        } else if changes.iter().filter_map(Change::epoch).count() > 1 {
+        } else if changes.iter().filter_map(Change::epoch).count() > 1
+            || changes.iter().filter_map(Change::notice).count() > 1
+        {
             return Err(Reason::EpochHasEnded);
         }
         changes.iter().filter_map(Change::epoch).try_for_each(EpochChange::check)?;
@@ -156,9 +162,13 @@ impl Change {
         if let Self::Epoch(change) = self { Some(change) } else { None }
     }
 
+    pub fn notice(&self) -> Option<u16> {
+        if let Self::Notice { seconds } = self { Some(*seconds) } else { None }
+    }
+
     fn statement_count(&self) -> usize {
         match self {
-            Self::AddMember { .. } | Self::DropMember { .. } | Self::SetQuota { .. } => 1,
+            Self::AddMember { .. } | Self::DropMember { .. } | Self::SetQuota { .. } | Self::Notice { .. } => 1,
             Self::Schema(change) => change.edits.len(),
             Self::Epoch(change) => change.added.len() + change.dropped.len() + usize::from(change.rules.is_some()),
         }
@@ -170,14 +180,14 @@ impl Change {
             Self::AddMember { member, .. } | Self::DropMember { member } | Self::SetQuota { member, .. } => {
                 Some((*member).into())
             }
-            Self::Schema(_) | Self::Epoch(_) => None,
+            Self::Schema(_) | Self::Epoch(_) | Self::Notice { .. } => None,
         }
     }
 
     fn quota(&self) -> Option<Quota> {
         match self {
             Self::AddMember { quota, .. } | Self::SetQuota { quota, .. } => Some(*quota),
-            Self::DropMember { .. } | Self::Schema(_) | Self::Epoch(_) => None,
+            Self::DropMember { .. } | Self::Schema(_) | Self::Epoch(_) | Self::Notice { .. } => None,
         }
     }
 

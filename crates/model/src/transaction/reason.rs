@@ -181,7 +181,9 @@ pub enum Reason {
     OlderRules { current: u16 } = 63,
     #[error("{found} validators have announced that they can run version {rules} of the rules, and it takes {needed}")]
     TooFewServersReady { rules: u16, found: u32, needed: u32 } = 64,
-    #[error("the validators or the rules have changed since this was proposed; propose it again")]
+    #[error(
+        "the validators or the rules have changed since this was proposed, or are about to; propose it again afterwards"
+    )]
     EpochHasEnded = 65,
     #[error("only a server's own key can announce it")]
     NotServerKey = 66,

@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use troth_client::WIRE_VERSION_HEADER;
-use troth_model::{Hash, Height, Malformed, WIRE_VERSION, wire};
+use troth_model::{EpochProof, Hash, Height, Malformed, WIRE_VERSION, wire};
 use utoipa::ToSchema;
 
 use super::{
@@ -100,16 +100,24 @@ fn parse_query(query: &str) -> Option<(Height, Option<Hash>, u64)> {
 #[utoipa::path(
     get,
     path = "/v1/epochs",
-    params(("after" = u64, Query, description = "The newest epoch whose committee the caller knows", format = "uint64")),
+    params(
+        ("after" = u64, Query, description = "The newest epoch whose committee the caller knows", format = "uint64"),
+        ("brief" = Option<String>, Query, description = "Asks only for the hash of the last proof's header. It takes no value")
+    ),
     responses(
         (status = OK, description = "`EpochProof`s, one after another: section 4 of docs/protocol.md", body = Binary, content_type = BINARY),
         Refused
     )
 )]
 pub async fn epochs(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> Result<impl IntoResponse, Refused> {
-    let after = query.as_deref().and_then(|query| query.strip_prefix("after=")?.parse().ok());
+    let after =
+        query.as_deref().and_then(|query| query.split('&').find_map(|part| part.strip_prefix("after="))?.parse().ok());
     let after = after.ok_or(Malformed("request: write /v1/epochs?after=EPOCH"))?;
-    Ok((VERSIONED, [(CACHE_CONTROL, "no-store")], api.service.states.epochs_after(after)))
+    let mut reply = api.service.states.epochs_after(after);
+    if has_flag(query.as_deref(), "brief") {
+        reply = EpochProof::decode_all(&reply)?.last().map(|proof| proof.header.hash().0.into()).unwrap_or_default();
+    }
+    Ok((VERSIONED, [(CACHE_CONTROL, "no-store")], reply))
 }
 
 /// Have voters stamp a mirror's batch of nonces with the time

@@ -52,6 +52,9 @@ pub struct Flags {
     /// its member's backlog is then refused with the proof of that.
     #[param(max_length = 0)]
     hedge: Option<String>,
+    /// A nonce in hex. The reply's header `troth-attestation` may then hold a publisher's word that the epoch has not ended.
+    #[param(pattern = "^[0-9a-f]{64}$")]
+    attest: Option<String>,
 }
 
 /// This description

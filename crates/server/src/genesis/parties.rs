@@ -10,7 +10,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Committee, Genesis, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
+use troth_model::{
+    Catalogue, Committee, Genesis, Hash, Network, PublicKey, Publisher, SecretKey, ServerAddress, Timestamp,
+};
 
 use super::{Addresses, Draft, build_state, parse_addresses, settings};
 use crate::{
@@ -32,6 +34,7 @@ pub struct Agreement {
     pub members: Vec<PublicKey>,
     /// Certificate authorities, in PEM, that clients accept beside the public ones.
     pub tls_roots: Vec<String>,
+    pub publishers: Vec<Publisher>,
 }
 
 pub struct Validator {
@@ -56,7 +59,8 @@ impl Parties {
         agreement.servers.sort_by_key(|server| server.key);
         let committee = Committee(agreement.servers.iter().map(|server| server.key).collect());
         let mut seen = BTreeSet::new();
-        for &key in committee.0.iter().chain(&agreement.members) {
+        let publishers = agreement.publishers.iter().map(|publisher| &publisher.key);
+        for &key in committee.0.iter().chain(&agreement.members).chain(publishers) {
             if key.is_weak() {
                 return Err(Error::WeakKey(key));
             } else if !seen.insert(key) {
@@ -131,9 +135,10 @@ impl Parties {
         let require = |is_agreed: bool, part| is_agreed.then_some(()).ok_or(Error::NotAgreed(part));
         let agreed = self.network(given.founding.time, given.founding.tries);
         require(given.founding.committee == agreed.founding.committee, "the servers' keys")?;
-        require(given.founding == agreed.founding && given.catalogue == agreed.catalogue, "the schema")?;
+        require(given.founding == agreed.founding && given.catalogue == agreed.catalogue, "the schema or the notice")?;
         require(given.servers == agreed.servers && given.tls_roots == agreed.tls_roots, "the addresses or TLS roots")?;
-        require(*given == agreed, "its id")?;
+        require(given.publishers == agreed.publishers, "the publishers")?;
+        require(*given == Network { checked: given.checked, ..agreed }, "its id")?;
         require(given.founding.time <= now().after(AHEAD_MAX), "its date, which is ahead of this machine's clock")?;
         let tries = self.build(dir, scratch, first_rows)?;
         let part = "the members' keys, their quotas or the first rows (the default quotas of an earlier version were \
@@ -153,7 +158,7 @@ impl Parties {
     }
 
     fn network(&self, time: Timestamp, tries: Hash) -> Network {
-        let Agreement { catalogue, servers, tls_roots, .. } = &self.agreement;
+        let Agreement { catalogue, servers, tls_roots, publishers, .. } = &self.agreement;
         let founding = Genesis { time, committee: self.committee.clone(), catalogue: catalogue.hash(), tries };
         let url = |(server, address): (&Validator, &Address)| ServerAddress {
             url: format!("{}://{address}", if server.has_tls { "https" } else { "http" }),
@@ -163,6 +168,8 @@ impl Parties {
             servers: servers.iter().zip(&self.https).map(url).collect(),
             tls_roots: tls_roots.clone(),
             epochs: Vec::new(),
+            publishers: publishers.clone(),
+            checked: None,
             founding,
             catalogue: catalogue.bytes().to_vec(),
         }

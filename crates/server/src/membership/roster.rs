@@ -222,9 +222,9 @@ impl Roster {
 
     #[cfg(test)]
     pub fn of_founding(founding: &troth_model::Genesis, catalogue: &troth_model::Catalogue) -> Self {
-        let (servers, tls_roots, epochs) = Default::default();
+        let (servers, tls_roots, epochs, publishers, checked) = Default::default();
         let (id, founding, catalogue) = (founding.id(), founding.clone(), catalogue.bytes().into());
-        Self::in_memory(&Network { id, servers, tls_roots, founding, catalogue, epochs }).unwrap()
+        Self::in_memory(&Network { id, servers, tls_roots, founding, catalogue, epochs, publishers, checked }).unwrap()
     }
 
     /// Takes the addresses and the proofs of a `network.json` that an operator has put in the place of the last.
@@ -279,7 +279,7 @@ impl Roster {
         let address = |&key: &PublicKey| ServerAddress { url: known.url(key).map_or(NO_URL, String::as_str).into() };
         let mirrors = file.servers.iter().skip(listed.len()).cloned();
         let servers = trust.committee().0.iter().map(address).chain(mirrors).collect();
-        Network { servers, epochs: EpochProof::encode_all(trust.proofs()), ..file.clone() }
+        Network { servers, epochs: EpochProof::encode_all(trust.proofs()), checked: None, ..file.clone() }
     }
 
     /// The validators of the newest epoch and of the one before, in order, and where each is reached by its peers.

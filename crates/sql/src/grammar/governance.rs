@@ -13,7 +13,7 @@ use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, scr
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
-const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, SET RULES, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX or DROP INDEX";
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, SET RULES, SET NOTICE, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX or DROP INDEX";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
@@ -48,12 +48,15 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
         script(input, |input| change(input, &mut schema, &mut epoch), CHANGES)
     });
     let others = others.map_err(|mistake| mistake.shifted(start))?;
+    if others.iter().flatten().filter_map(Change::notice).count() > 1 {
+        return Err(token.span.mistake("the proposal sets the notice twice", "keep one SET NOTICE").into());
+    }
     super::gather_primary_keys(&mut schema.definitions);
     let epoch = (epoch != EpochChange::default()).then_some(Change::Epoch(epoch));
     Ok((others.into_iter().flatten().chain(epoch).collect(), schema))
 }
 
-/// Returns a change of a member, or adds a statement to `schema` or to `epoch`.
+/// Returns a change of a member or of the notice, or adds a statement to `schema` or to `epoch`.
 fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochChange) -> Parsed<Option<Change>> {
     let verb = *next(input);
     let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
@@ -63,7 +66,7 @@ fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochCha
         ("revoke", alt(("update", "delete"))),
         ("create", alt(("table", "unique", "index", "type"))),
     ));
-    if let Some(change) = opt(member).parse_next(input)? {
+    if let Some(change) = opt(alt((member, notice))).parse_next(input)? {
         Ok(Some(change))
     } else if opt(|input: &mut Input| servers_or_rules(input, epoch)).parse_next(input)?.is_some() {
         Ok(None)
@@ -89,6 +92,16 @@ fn member(input: &mut Input) -> Parsed<Change> {
     } else {
         Change::SetQuota { member, quota: quota(input)? }
     })
+}
+
+fn notice(input: &mut Input) -> Parsed<Change> {
+    const FORM: &str = "a period of up to 65535 seconds, as in SET NOTICE 300 SECONDS";
+    if !(eat(input, "set") && eat(input, "notice")) {
+        return Err(Stop::Miss);
+    }
+    let seconds = need(of_kind(Kind::Number).verify_map(|token| token.text.parse().ok()), FORM).parse_next(input)?;
+    need("seconds", FORM).parse_next(input)?;
+    Ok(Change::Notice { seconds })
 }
 
 fn servers_or_rules(input: &mut Input, epoch: &mut EpochChange) -> Parsed<()> {

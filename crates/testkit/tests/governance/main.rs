@@ -8,6 +8,7 @@ mod junk;
 mod known_issues;
 mod labels;
 mod members;
+mod notice;
 mod replanning;
 mod revoked_votes;
 mod roles;

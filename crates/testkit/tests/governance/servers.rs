@@ -11,7 +11,7 @@ pub fn at(host: &str) -> Announcement {
     Announcement { url, peer_address, rules: Rules::NEWEST.version, incarnation: None }
 }
 
-fn replacement(old: &SecretKey, new: &SecretKey) -> String {
+pub fn replacement(old: &SecretKey, new: &SecretKey) -> String {
     format!("DROP SERVER '{}'; ADD SERVER '{}';", old.public(), new.public())
 }
 
@@ -32,7 +32,7 @@ impl Network {
         left_out.map_or(Ok(()), |(_, why)| Err(why))
     }
 
-    fn wait(&mut self, time: Duration) {
+    pub fn wait(&mut self, time: Duration) {
         self.chain.commit_at(self.chain.header().time.after(time), &[]);
     }
 }

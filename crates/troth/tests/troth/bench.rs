@@ -175,11 +175,20 @@ fn real_visitors_ask_in_turn_however_slow_the_servers_are_and_every_byte_is_coun
     let visits = number("/visits/count");
     assert!((130.0..190.0).contains(&visits) && (2.0..5.5).contains(&number("/visits/queries_each")), "{report}");
     assert!((0.7..0.9).contains(&(number("/visits/browsers") / visits)), "{report}");
-    assert!(number("/query_calls/connections") >= 4.0 * visits, "each cross-checks: {report}");
     // A browser's headers alone are over 400 bytes, and a certificate and a reading over 300.
     assert!(number("/query_calls/bytes_sent_per_request") > 400.0, "{report}");
     assert!(number("/query_calls/bytes_received_per_request") > 1000.0, "{report}");
     assert!(number("/visits/network_json_bytes") > 1000.0 && number("/write_calls/bytes_sent_per_request") > 100.0);
+}
+
+#[test]
+fn a_visit_takes_one_connection_with_a_publisher_and_one_for_each_server_without() {
+    for (option, expected) in [("", 1.0..1.25), ("--publisher-down", 3.9..5.1), ("--surveys", 3.9..5.1)] {
+        let report = report_at(100, &format!("--rows-per-s 0 --visits --think 50 --no-hedging {option}"));
+        let [connections, visits] =
+            [&report["query_calls"]["connections"], &report["visits"]["count"]].map(Value::as_f64);
+        assert!(expected.contains(&(connections.unwrap() / visits.unwrap())), "{option}: {report}");
+    }
 }
 
 #[test]

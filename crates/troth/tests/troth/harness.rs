@@ -114,13 +114,20 @@ impl Site {
         fs::read_to_string(self.path(name)).unwrap()
     }
 
-    /// A trial network gets the benchmark's schema, unless `args` name another.
+    /// A trial network gets the benchmark's schema, unless `args` name another, and no notice unless they give one.
     pub fn troth(&self, args: &[&str]) -> Command {
         let mut command = self.troth_as_typed(args);
         if let ["cluster", "up" | "init", ..] = args
             && !args.iter().any(|arg| arg.starts_with("--schema") || *arg == "--parties")
         {
             command.args(["--schema", BENCHMARK_SCHEMA]);
+        }
+        // Tests that change the validators then need not wait, and new clients make the whole cross-check.
+        if let ["cluster", "up", dir, ..] = args
+            && !args.contains(&"--notice")
+            && !self.path(dir).join("network.json").exists()
+        {
+            command.args(["--notice", "0"]);
         }
         command
     }

@@ -86,6 +86,7 @@ mod parties;
 mod passing_faults;
 mod proposals;
 mod proxy;
+mod publisher;
 mod quotas;
 mod reboots;
 mod recipes;

@@ -57,8 +57,12 @@ impl App {
         let link = Link { url: format!("http://{own}/#/?network={}", network.id), ports };
 
         // A copy of the app that is hosted elsewhere may start from this file too.
-        let network = get(async || Json(network))
-            .layer(middleware::map_response(async |response| cors::readable_by_any_page(response)));
+        let published = sandbox.dir().join("network.json");
+        let dated = async move || {
+            let checked = troth_cli::files::network(&published).ok().and_then(|published| published.checked);
+            Json(troth_model::Network { checked, ..network })
+        };
+        let network = get(dated).layer(middleware::map_response(async |response| cors::readable_by_any_page(response)));
         let routes = Router::new()
             .route("/network.json", network)
             .nest("/demo", levers.routes())

@@ -1,0 +1,152 @@
+//! A *publisher* cross-checks once for all clients. It keeps a dated `network.json`, and signs [`Attestation`]s for servers.
+//!
+//! A [check](check) that succeeds gives it a lease: the time for which, by the network's notice, the committee cannot retire.
+//! It signs only while that lasts. `docs/guarantees.md` says whom this stops, and `docs/deploying.md` how to run one.
+
+mod check;
+
+use axum::{
+    Router,
+    body::Bytes,
+    extract::{DefaultBodyLimit, State},
+    http::StatusCode,
+    routing::post,
+    serve::ListenerExt,
+};
+use parking_lot::Mutex;
+use std::{
+    convert::Infallible,
+    fs,
+    io::Write,
+    net::{SocketAddr, TcpListener},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use troth_model::{Attestation, Hash, Network, SecretKey};
+
+use crate::{
+    Error,
+    folder::{cannot, network_text, parse},
+};
+use check::{Checker, Lease};
+
+/// The pause between checks is a third of the lease, within these bounds.
+const PAUSE_MIN: Duration = Duration::from_millis(250);
+const PAUSE_MAX: Duration = Duration::from_secs(60);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+pub struct Publisher {
+    file: PathBuf,
+    checker: Checker,
+    signer: Arc<Signer>,
+    listener: Option<TcpListener>,
+}
+
+#[derive(Default)]
+struct Signer {
+    key: Option<SecretKey>,
+    /// The start of the epoch that it may attest, and for how long.
+    lease: Mutex<Option<(Hash, Lease)>>,
+}
+
+impl Publisher {
+    /// It will keep `file` up to date. With `signing`, it also attests by that key at that address. If `is_vouched`, its
+    /// operator knows that the committee in the file has not retired, so its first check needs only a quorum.
+    pub fn open(file: &Path, signing: Option<(SecretKey, SocketAddr)>, is_vouched: bool) -> Result<Self, Error> {
+        let network = read(file)?;
+        let (key, address) = signing.unzip();
+        if let Some(key) = key.as_ref().map(SecretKey::public)
+            && network.publishers.iter().all(|publisher| publisher.key != key)
+        {
+            return Err(Error::Failed(format!("{} names no publisher with the key {key}", file.display())));
+        }
+        let bind = |address| {
+            let listener = TcpListener::bind(address).and_then(|tcp| tcp.set_nonblocking(true).map(|()| tcp));
+            listener.map_err(|cause| Error::Failed(format!("cannot listen on {address}: {cause}")))
+        };
+        Ok(Self {
+            file: file.into(),
+            checker: Checker::resuming(&network, is_vouched)?,
+            signer: Signer { key, ..Signer::default() }.into(),
+            listener: address.map(bind).transpose()?,
+        })
+    }
+
+    /// Runs until it is dropped. `report` is given the result of each check, which is the file that was written.
+    pub async fn run(mut self, mut report: impl FnMut(Result<&Network, Error>)) -> Result<Infallible, Error> {
+        let listener = self.listener.take().map(tokio::net::TcpListener::from_std).transpose();
+        let listener = listener.map_err(|cause| Error::Failed(format!("cannot listen: {cause}")))?;
+        let routes = Router::new().route(Attestation::PUBLISHER_PATH, post(attest));
+        let routes = routes.layer(DefaultBodyLimit::max(size_of::<Hash>())).with_state(self.signer.clone());
+        let serve = async {
+            if let Some(listener) = listener {
+                drop(axum::serve(listener.tap_io(|tcp| _ = tcp.set_nodelay(true)), routes).await);
+            }
+            std::future::pending().await
+        };
+        let check = async {
+            loop {
+                let pause = match self.publish().await {
+                    Ok((network, pause)) => {
+                        report(Ok(&network));
+                        pause
+                    }
+                    Err(error) => {
+                        report(Err(error));
+                        PAUSE_AFTER_FAILURE
+                    }
+                };
+                tokio::time::sleep(pause).await;
+            }
+        };
+        tokio::select! {
+            never = serve => never,
+            never = check => never,
+        }
+    }
+
+    /// The file is read each time, since its operator may have added a mirror or a publisher.
+    async fn publish(&mut self) -> Result<(Network, Duration), Error> {
+        let before = read(&self.file)?;
+        let (network, lease) = self.checker.check(&before).await?;
+        *self.signer.lease.lock() = lease;
+        if read(&self.file)? == before {
+            replace(&self.file, &network)?;
+        }
+        Ok((network, lease.map_or(PAUSE_MAX, |(_, lease)| (lease.left() / 3).clamp(PAUSE_MIN, PAUSE_MAX))))
+    }
+
+    /// Gives the date of `published` to another `network.json`, if that has the same epochs. It changes nothing else there.
+    pub fn copy_date(published: &Network, to: &Path) -> Result<(), Error> {
+        let network = read(to)?;
+        let is_same = (network.id, &network.epochs) == (published.id, &published.epochs);
+        let checked = published.checked.filter(|_| is_same);
+        if checked == network.checked { Ok(()) } else { replace(to, &Network { checked, ..network }) }
+    }
+}
+
+async fn attest(State(signer): State<Arc<Signer>>, root: Bytes) -> Result<Vec<u8>, StatusCode> {
+    let root = Hash(root[..].try_into().map_err(|_| StatusCode::BAD_REQUEST)?);
+    let lease = signer.lease.lock().filter(|(_, lease)| !lease.left().is_zero());
+    let (key, (epoch_start, _)) = signer.key.as_ref().zip(lease).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    Ok(key.sign(&Attestation::message(epoch_start, root)).0.into())
+}
+
+fn read(file: &Path) -> Result<Network, Error> {
+    parse(file, |text| serde_json::from_str(text))
+}
+
+/// A web server may be reading the file, so it is replaced whole.
+fn replace(file: &Path, network: &Network) -> Result<(), Error> {
+    let write = || {
+        let file = file.canonicalize()?;
+        let mut draft = tempfile::NamedTempFile::new_in(file.parent().unwrap_or(&file))?;
+        draft.write_all(network_text(network).as_bytes())?;
+        draft.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+        draft.as_file().sync_all()?;
+        draft.persist(&file).map(drop).map_err(|failure| failure.error)
+    };
+    write().map_err(cannot("replace", file))
+}

@@ -1,0 +1,152 @@
+//! A publisher's check of the committee, and how long its result holds.
+//!
+//! While the last check's lease runs, the committee is in office, and so what a quorum of it proves is true. Each check thus
+//! rests on the one before, and a few dead servers cost nothing. Once that chain is broken, the committee may have retired, and
+//! its keys may answer at a quorum of the addresses. Blocking the others would then deceive the publisher, and through it
+//! clients that nobody has blocked. So it begins again only when *every* address has answered, or when its operator vouches.
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{
+    net::IpAddr,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+use tokio::time::timeout;
+use troth_client::{Call, LightClient, Limits, Servers, SetupError};
+use troth_model::{Checked, Hash, Height, Network, Notice, ServerAddress, Timestamp, row};
+use troth_verify::TrustAnchor;
+
+use crate::{Error, updated_network};
+
+/// A block may be dated ahead of honest clocks, and those differ from each other.
+const CLOCK_MARGIN: Duration = Duration::from_secs(2);
+const ANSWER_WAIT: Duration = Duration::from_secs(5);
+
+/// A time that ends when either of this machine's clocks says so, since the monotonic one stops during a suspension.
+#[derive(Clone, Copy, Debug)]
+pub struct Lease {
+    began: Instant,
+    began_by_wall: Timestamp,
+    length: Duration,
+}
+
+pub struct Checker {
+    /// The hashes of the committees that cannot have retired, for so long.
+    in_office: Vec<(Hash, Lease)>,
+    is_vouched: bool,
+}
+
+impl Lease {
+    fn beginning_now() -> Self {
+        Self { began: Instant::now(), began_by_wall: wall_time(), length: Duration::ZERO }
+    }
+
+    pub fn left(&self) -> Duration {
+        self.length.saturating_sub(self.began.elapsed().max(wall_time().since(self.began_by_wall)))
+    }
+}
+
+impl Checker {
+    /// It goes on from the check that dated `file`, if that still holds.
+    pub fn resuming(file: &Network, is_vouched: bool) -> Result<Self, Error> {
+        let committee = TrustAnchor::new(file).map_err(SetupError::from)?.committee().hash();
+        let now = wall_time();
+        // A clock that is behind the file's date is wrong, and cannot tell how much is left.
+        let checked = file.checked.filter(|checked| checked.at <= now.after(CLOCK_MARGIN));
+        let lease = checked.map(|checked| Lease { length: checked.until.since(now), ..Lease::beginning_now() });
+        Ok(Self { in_office: Vec::from_iter(lease.map(|lease| (committee, lease))), is_vouched })
+    }
+
+    /// Returns today's `network.json`. If the network gives notice, it also returns the epoch's start and the lease on that.
+    pub async fn check(&mut self, file: &Network) -> Result<(Network, Option<(Hash, Lease)>), Error> {
+        let network = Network { checked: None, ..updated_network(file, false).await? };
+        let servers = Servers::new(&network)?;
+        let trust = servers.signature_cache().trust();
+        let start = Lease::beginning_now();
+        let (notice, dated, now) = read_notice(&servers).await?;
+        if servers.signature_cache().trust().epoch() != trust.epoch() {
+            return Err(Error::Failed("an epoch has ended during the check".into()));
+        }
+        // This comes second. If the committee is still in office now, it was when it proved the notice.
+        let committee = trust.committee().hash();
+        self.confirm(file, &network, &trust).await?;
+
+        let lease_until = |end: Timestamp| Lease { length: end.since(now.after(CLOCK_MARGIN)), ..start };
+        let seconds = |seconds: u16| Duration::from_secs(seconds.into());
+        let due = notice.pending.map(|pending| (pending, Timestamp(pending.due_at as u64 * 1000)));
+        let lease = lease_until(due.map_or(dated.after(seconds(notice.seconds)), |(_, due)| due));
+        let next =
+            due.map(|(pending, due)| (pending.next_committee, lease_until(due.after(seconds(pending.next_seconds)))));
+        self.in_office = Vec::from_iter([(committee, lease)].into_iter().chain(next));
+        self.is_vouched = false;
+        let checked = (!lease.length.is_zero()).then(|| Checked { at: now, until: now.after(lease.length) });
+        Ok((Network { checked, ..network }, (notice.seconds > 0).then(|| (trust.epoch_start(), lease))))
+    }
+
+    /// Asks every address of the old file and the new for later epochs, and fails unless enough of them know of none.
+    async fn confirm(&self, old: &Network, new: &Network, trust: &TrustAnchor) -> Result<(), Error> {
+        let mut addresses = new.servers.clone();
+        addresses.extend(old.servers.iter().filter(|address| !new.servers.contains(address)).cloned());
+        let servers = &Servers::new(&Network { servers: addresses.clone(), ..new.clone() })?;
+        let denies = async |server| {
+            let call = Call::new(server, format!("/v1/epochs?after={}", trust.epoch()), Vec::new());
+            let reply = timeout(ANSWER_WAIT, servers.send(Call { bytes_max: 1 << 10, ..call })).await;
+            matches!(reply, Ok(Ok(reply)) if reply.body.is_empty()).then_some(server)
+        };
+        let committee = trust.committee();
+        let is_in_office = |(hash, lease): &(Hash, Lease)| *hash == committee.hash() && !lease.left().is_zero();
+        let mut answers = FuturesUnordered::from_iter((0..addresses.len()).map(denies));
+        let mut unheard = Vec::from_iter(0..addresses.len());
+        let has_quorum = |unheard: &[usize]| {
+            unheard.iter().filter(|&&server| server < committee.0.len()).count() <= committee.faults()
+        };
+        while let Some(answer) = answers.next().await {
+            unheard.retain(|&server| Some(server) != answer);
+            if has_quorum(&unheard) && (self.is_vouched || self.in_office.iter().any(is_in_office)) {
+                return Ok(());
+            }
+        }
+        let urls = |servers: &[usize]| Vec::from_iter(servers.iter().map(|&server| &*addresses[server].url)).join(", ");
+        let forgeable = Vec::from_iter((0..addresses.len()).filter(|&server| !is_authentic(&addresses[server])));
+        let vouching = "If you know that these validators have not been replaced, start this once with --vouch";
+        Err(Error::Failed(if !has_quorum(&unheard) {
+            format!("no quorum has confirmed the validators: there was no answer from {}", urls(&unheard))
+        } else if !unheard.is_empty() {
+            format!("no earlier check holds, so every address must answer, and {} did not. {vouching}", urls(&unheard))
+        } else if !forgeable.is_empty() {
+            format!("no earlier check holds, and without TLS anyone could answer for {}. {vouching}", urls(&forgeable))
+        } else {
+            return Ok(());
+        }))
+    }
+}
+
+/// Returns the notice, the date of the header that proves it, and the latest that the network's time can be.
+async fn read_notice(servers: &Servers) -> Result<(Notice, Timestamp, Timestamp), Error> {
+    let failed = |error: troth_client::Error| Error::Unanswered(error.to_string());
+    let client =
+        LightClient::new(servers, Limits { timeout: ANSWER_WAIT, learns_addresses: false, ..Limits::default() });
+    // The caller makes a stricter cross-check than the client would.
+    client.vouch_for_committee(Duration::MAX);
+    let mut warrant = client.header(Height(0)).await.map_err(failed)?.warrant;
+    let mut notice = Notice::default();
+    if let Some((table, first)) = Notice::table_in(&client.catalogue()) {
+        let answer = client.ask(&Notice::query(table)).await.map_err(failed)?;
+        let piece = answer.value.pieces.first().filter(|piece| piece.end.is_none());
+        let row = |values| Notice::from_row(&row::cells(values));
+        let found = piece.and_then(|piece| piece.rows.first().map_or(Some(first), |values| row(values)));
+        notice = found.ok_or_else(|| Error::Unanswered("a server did not send the network's notice".into()))?;
+        warrant = answer.warrant;
+    }
+    let dated = warrant.header.header().time;
+    Ok((notice, dated, dated.after(warrant.age)))
+}
+
+/// Whether nobody on the way can answer in the place of this address.
+fn is_authentic(address: &ServerAddress) -> bool {
+    let host = address.host_and_port().rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+    address.url.starts_with("https://") || host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}
+
+fn wall_time() -> Timestamp {
+    Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default())
+}

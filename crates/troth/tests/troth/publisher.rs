@@ -1,0 +1,131 @@
+//! A real publisher, and the clients that it spares a cross-check.
+
+use crate::{
+    following::{enact_when_ready, key_of},
+    harness::{Site, kill, until},
+    mirrors::said,
+};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+use tokio::runtime::Runtime;
+use troth_client::{LightClient, Limits, Servers, Sighting};
+use troth_model::{Height, Network, Timestamp};
+
+const OWN_FILE: &str = "net/publisher-0/network.json";
+
+/// Returns the epoch of a new client's first answer, and how many servers it has called for that.
+fn visit(network: &Network) -> (u64, usize) {
+    let called = Arc::new(AtomicUsize::new(0));
+    let noted = called.clone();
+    let servers = Servers::new(network).unwrap().watched(move |sighting| {
+        if let Sighting::Called { server, .. } = sighting {
+            noted.fetch_or(1 << server, Relaxed);
+        }
+    });
+    let client = LightClient::new(&servers, Limits { hedging: false, learns_addresses: false, ..Limits::default() });
+    client.prefer(0);
+    let answer = Runtime::new().unwrap().block_on(client.header(Height(0))).unwrap();
+    (answer.warrant.header.header().epoch, called.load(Relaxed).count_ones() as usize)
+}
+
+fn published(site: &Site, file: &str) -> Network {
+    serde_json::from_str(&site.read(file)).unwrap()
+}
+
+fn now() -> Timestamp {
+    Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap())
+}
+
+/// The publisher must follow the change although the leaver's address no longer answers.
+#[test]
+fn a_new_client_of_a_local_cluster_calls_one_server_also_beside_a_dead_one_and_after_its_removal() {
+    let mut site = Site::new();
+    site.up(&["--servers", "5", "--notice", "20"]);
+    let first = site.network();
+    until("a visit takes one call", || visit(&first) == (0, 1));
+    site.kill([4]);
+    let killed = now();
+    until("the file is dated again", || site.network().checked.is_some_and(|checked| checked.at > killed));
+    assert_eq!(visit(&first), (0, 1));
+
+    let began = Instant::now();
+    enact_when_ready(&site, &format!("DROP SERVER '{}'", key_of(&site, 4)));
+    let dated = published(&site, OWN_FILE).checked.unwrap();
+    until("the epoch ends", || visit(&first).0 == 1);
+    assert!(began.elapsed() > Duration::from_secs(20) && now() > dated.until);
+    until("a visit takes one call again", || visit(&first) == (1, 1));
+    until("the file has the new committee", || published(&site, OWN_FILE).servers.len() == 4);
+    assert_eq!(site.network().servers, first.servers);
+}
+
+/// A quorum of retired keys could be what answers, while their owner blocks the one honest address.
+#[test]
+fn a_publisher_whose_last_check_has_run_out_needs_every_address_or_its_operators_word() {
+    let mut site = Site::new();
+    let first_port = site.ports.first();
+    let servers = Vec::from_iter((0..4).map(|n| format!("127.0.0.1:{}", first_port + n))).join(",");
+    let [dead, live] = [48, 49].map(|n| format!("127.0.0.1:{}", first_port + n));
+    let publishers = format!("{live},{dead}");
+    assert_eq!(site.run(&["cluster", "init", "net", "--server", &servers, "--publisher", &publishers]).code, 0);
+    (0..4).for_each(|server| site.serve(server));
+    (0..4).for_each(|server| crate::restores::until_ready(&site, server));
+    site.kill([3]);
+    let publish = |site: &mut Site, run: usize, more: &[&str]| {
+        let args = ["cluster", "publish", OWN_FILE, "--key", "net/publisher-0/key", "--listen", &live];
+        let log = std::fs::File::create(site.path(format!("said-{run}"))).unwrap();
+        Stopping(site.troth(&[&args, more].concat()).stderr(log).spawn().unwrap())
+    };
+
+    let unvouched = publish(&mut site, 10, &[]);
+    until("it says what it waits for", || said(&site, 10).contains("every address must answer"));
+    assert_eq!((published(&site, OWN_FILE).checked, visit(&site.network())), (None, (0, 4)));
+    drop(unvouched);
+
+    let vouched = publish(&mut site, 11, &["--vouch"]);
+    until("it dates the file", || published(&site, OWN_FILE).checked.is_some());
+    let dated = published(&site, OWN_FILE).checked.unwrap();
+    assert!((280..300).contains(&dated.until.since(dated.at).as_secs()), "{dated:?}");
+    until("a visit takes one call", || visit(&site.network()) == (0, 1));
+    drop(vouched);
+    assert_eq!(visit(&site.network()), (0, 4));
+
+    let resumed = publish(&mut site, 12, &[]);
+    until("it goes on from the file's date", || visit(&site.network()) == (0, 1));
+    drop(resumed);
+
+    site.kill([2]);
+    let before = site.read(OWN_FILE);
+    let _without_quorum = publish(&mut site, 13, &["--vouch"]);
+    until("it fails", || said(&site, 13).contains("was not updated"));
+    assert_eq!(site.read(OWN_FILE), before);
+}
+
+#[test]
+fn a_publisher_that_is_cut_off_stops_signing_before_the_notice_could_run_out() {
+    let mut site = Site::new();
+    site.up(&["--servers", "4", "--notice", "20"]);
+    let url = format!("{}/v1/attest", site.network().publishers[0].url);
+    let runtime = Runtime::new().unwrap();
+    let signs = || {
+        let request = axum::http::Request::post(&url).body(vec![0; 32].into());
+        runtime.block_on(troth_client::HttpClient::new(&[]).unwrap().fetch(request)).unwrap().status().is_success()
+    };
+    until("it signs", signs);
+    site.kill(0..4);
+    std::thread::sleep(Duration::from_secs(19));
+    assert!(!signs());
+}
+
+struct Stopping(std::process::Child);
+
+impl Drop for Stopping {
+    fn drop(&mut self) {
+        kill(self.0.id());
+        drop(self.0.wait());
+    }
+}

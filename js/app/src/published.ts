@@ -1,0 +1,13 @@
+// A publisher dates the network.json beside the app, which spares a new phone its check for retired validators.
+
+/** `Date` and `Age` are both rounded down to whole seconds. */
+const ROUNDING_MS = 2000;
+
+/**
+ * For how long, from when it was served, the file's validators cannot retire. It is `NaN` if that is not known.
+ * The time is the host's, because a phone whose clock is behind would take the file of a stopped publisher for new.
+ */
+export function msInOffice(file: string, headers: Headers): number {
+  const servedAt = Date.parse(headers.get("date") ?? "") + 1000 * Number(headers.get("age"));
+  return JSON.parse(file).checked?.until_ms - servedAt - ROUNDING_MS;
+}
