@@ -311,7 +311,8 @@ impl<D: Platform> LightClientOn<D> {
         let mut event = Event::Wake;
         let began = self.now().steady;
         let is_awaited = &AtomicBool::new(false);
-        let (mut cross_check, mut has_begun) = (None, false);
+        let mut cross_check = None;
+        let mut cross_check_at = Some(began + self.cross_check_delay(task.deadline().saturating_sub(began)));
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
             task.hear(heard_now - mem::replace(&mut heard_before, heard_now));
@@ -338,10 +339,10 @@ impl<D: Platform> LightClientOn<D> {
                     Event::Returned { server, result }
                 }));
             }
-            if !mem::replace(&mut has_begun, true) {
+            if cross_check_at.take_if(|at| *at <= self.now().steady).is_some() {
                 cross_check = self.begin_cross_check(deadline.saturating_sub(began), is_awaited);
             }
-            let sleep = pin!(self.platform.sleep_until(until));
+            let sleep = pin!(self.platform.sleep_until(cross_check_at.map_or(until, |at| at.min(until))));
             let mut next = select(first_to_finish(&mut calls), sleep);
             event = poll_fn(|context| {
                 let polled = Pin::new(&mut next).poll(context);

@@ -217,6 +217,38 @@ async fn a_reply_that_is_held_back_until_near_the_timeout_does_not_shorten_the_c
 }
 
 #[tokio::test]
+async fn an_honest_address_has_half_of_a_short_timeout_to_give_the_proofs() {
+    let far = Address { delay_ms: 1700, word: Word::None, ..honest(&chain(&[12])) };
+    let limits = Limits { timeout: Duration::from_secs(4), ..Limits::default() };
+    for has_publisher in [true, false] {
+        let (client, _) = new_client(&[retired(Word::None), far.clone()], has_publisher, limits);
+        assert!(!accepted_header(&client).await.is_ok_and(|header| header.epoch == 0));
+    }
+}
+
+#[tokio::test]
+async fn a_late_reply_beside_a_silent_address_is_accepted_although_the_publishers_are_down() {
+    let prompt = Address { delay_ms: 1, word: Word::None, ..honest(&chain(&[])) };
+    let addresses = [Address { query_delay_ms: 2500, ..prompt.clone() }, Address { delay_ms: 100_000, ..prompt }];
+    let limits = Limits { timeout: Duration::from_secs(4), ..Limits::default() };
+    for has_publisher in [true, false] {
+        accepted_header(&new_client(&addresses, has_publisher, limits).0).await.unwrap();
+    }
+}
+
+/// A publisher cannot help here, since a client cannot tell a blocked attestation from a publisher that is down.
+#[tokio::test]
+async fn retired_keys_that_keep_all_honest_addresses_away_for_two_seconds_deceive_a_new_client() {
+    for (delay_ms, epoch) in [(1500, 1), (2500, 0)] {
+        for has_publisher in [true, false] {
+            let addresses = [retired(Word::None), Address { delay_ms, ..honest(&chain(&[12])) }];
+            let (client, _) = new_client(&addresses, has_publisher, Limits::default());
+            assert_eq!(accepted_header(&client).await.unwrap().epoch, epoch);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_liar_that_names_the_true_proofs_and_withholds_them_does_not_keep_a_client_from_them() {
     let today = chain(&[12]);
     let staller = Address { delay_ms: 1, proofs_delay_ms: 100_000, word: Word::None, ..honest(&today) };

@@ -61,7 +61,7 @@ export async function start(invitation?: Invitation): Promise<void> {
     // Some hosts answer every unknown path with a page.
     if (!file?.text.trimStart().startsWith("{")) return;
     const network = { text: file.text, from: BESIDE, phone: await connectWithHeadStart(file.text) };
-    network.phone.vouch(msInOffice(file.text, file.headers) - Math.abs(Date.now() - askedAt));
+    network.phone.vouch(msInOffice(file.text, file.headers, askedAt) - Math.abs(Date.now() - askedAt));
     if (invitation && invitation.id !== network.phone.network) return;
     if (!localStorage.getItem(STORED)) remember(STORED, record(network));
     trusted = network;

@@ -49,7 +49,7 @@ test.for(SEEDS)("features meet, seed %i", { timeout: 900_000 }, async (seed) => 
     replay,
   ];
   expect(disagreements.length, report.join("\n")).toBe(0);
-  expect(workload.hasNewestRules).toBe(true);
+  expect([workload.hasNewestRules, cluster.hasNotice]).toEqual([true, true]);
   expect(Math.min(counts.commits, counts.saved, traffic.confirmed.length)).toBeGreaterThan(0);
   await cluster.remove();
 });

@@ -5,10 +5,11 @@
 //!
 //! A client that is new or has slept long judges no reply before it has cross-checked, or has had an
 //! [attestation](super::attestation). So the header that its home then keeps is also the record of that. With publishers, it
-//! cross-checks only once a reply has come without one. With none, it does so beside its first request.
+//! cross-checks only once a reply has come without one, or is overdue. With none, it does so beside its first request.
 //!
 //! An address answers only with the hash of the last header that it could prove. The first reply usually brings that proof, and
-//! otherwise the client fetches it. No liar can shorten the time that an honest address has for either step.
+//! otherwise the client fetches it. No liar can shorten the time that an honest address has for either step. A request that
+//! has too little time for two steps asks every address for the proofs themselves.
 
 use super::first_to_finish;
 use crate::{Call, Client, Delivery, Fault, LightClientOn, Now, Platform, trust::cross_checks::Claim};
@@ -51,14 +52,18 @@ impl<D: Platform> LightClientOn<D> {
         client.cross_checks.lock().presumes_sleep = true;
     }
 
-    /// Begins a cross-check if one is due, unless an attestation may come or another request has just begun one.
-    /// The request has so much `time` in all.
+    /// How long a request that has so much `time` in all hopes for an attestation. What is left suffices for a cross-check.
+    pub(super) fn cross_check_delay(&self, time: Duration) -> Duration {
+        if self.has_publishers() && self.has_slept() { time / 3 } else { Duration::ZERO }
+    }
+
+    /// Begins a cross-check if one is due, unless another request has just begun one. The request has so much `time` in all.
     pub(super) fn begin_cross_check(
         &self,
         time: Duration,
         is_awaited: &IsAwaited,
     ) -> Option<CrossCheck<impl Future<Output = bool>>> {
-        let claim = (self.has_slept() && !self.has_publishers()).then(|| self.client().cross_checks.claim())??;
+        let claim = self.has_slept().then(|| self.client().cross_checks.claim())??;
         let calls = Box::pin(self.cross_check(Some(claim), WAIT_AFTER_SLEEP, time, is_awaited));
         Some((calls, self.now().steady + WAIT_AFTER_SLEEP.min(time / 2)))
     }
@@ -127,7 +132,7 @@ impl<D: Platform> LightClientOn<D> {
         self.client().cross_checks.lock().ended = Some(now.wall);
     }
 
-    /// Returns whether any address has answered. Of a request's `time` it takes at most half, and a third more if it must
+    /// Returns whether any address has answered. Of a request's `time` it takes at most half, or a little more if it must
     /// fetch proofs. On a slow link, its calls go on for as long as none has been answered and no reply waits.
     async fn cross_check(
         &self,
@@ -139,13 +144,14 @@ impl<D: Platform> LightClientOn<D> {
         let began = self.now().steady;
         let epoch = self.client().last_checked_epoch();
         let target = format!("/v1/epochs?after={epoch}");
+        let is_brief = wait <= time / 4;
         let mut calls = Vec::new();
         let places = self.client().selector.servers();
         for place in 0..places {
             for url in self.client().urls_of(place) {
                 let call = Call::new(place, target.clone(), Vec::new());
                 let call = Call { url: url.map(String::from), bytes_max: Reply::EPOCHS_BYTES_MAX, ..call };
-                calls.push(Box::pin(self.ask_about_epochs(call, true)));
+                calls.push(Box::pin(self.ask_about_epochs(call, is_brief)));
             }
         }
         // The addresses that may have proofs, each with the hash that it has named.
@@ -160,12 +166,16 @@ impl<D: Platform> LightClientOn<D> {
                     self.note_cross_checked();
                     return true;
                 }
+                Some((_, Ok(reply), _)) if !is_brief => {
+                    is_answered = true;
+                    _ = self.client().follow(&reply.body, epoch);
+                }
                 Some((call, Ok(reply), _)) => {
                     is_answered = true;
                     leads.extend((!reply.body.is_empty()).then(|| (call, <[u8; 32]>::try_from(&reply.body[..]).ok())));
                 }
                 // A server of Troth 0.2.1 gives only whole proofs.
-                Some((call, Err(Fault::Refused { status: 400, .. }), _)) => {
+                Some((call, Err(Fault::Refused { status: 400, .. }), _)) if is_brief => {
                     is_answered = true;
                     leads.push((call, None));
                 }
@@ -180,7 +190,6 @@ impl<D: Platform> LightClientOn<D> {
         calls.clear();
 
         // The first lead has a head start, since its proofs usually settle all the others.
-        let wait = wait.min(time / 4);
         let is_open = |hash: Option<[u8; 32]>| hash.is_none_or(|hash| !self.client().knows_end_of_epoch(hash));
         if leads.iter().any(|&(_, hash)| is_open(hash)) {
             self.next_answer(&mut calls, Some(began + time / 4), || is_awaited.load(Relaxed)).await;

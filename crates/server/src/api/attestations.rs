@@ -22,7 +22,7 @@ use crate::{membership::roster::Roster, transport::routing::Response};
 /// The pause after each batch, which bounds the calls that a publisher gets from one server.
 const BEAT: Duration = Duration::from_millis(5);
 const BATCH_MAX: usize = 4096;
-/// A publisher that takes longer counts as silent. No reply waits for it until it has been prompt again.
+/// A publisher that gives no true signature in this time counts as silent. No reply waits for it until it has given one.
 const WAIT_MAX: Duration = Duration::from_millis(500);
 /// A late call may still end, so that the next one finds its connection open.
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
@@ -111,14 +111,10 @@ fn links_to_publishers(roster: &Roster, old: &[Arc<Link>]) -> Vec<Arc<Link>> {
 async fn grant(wishes: Vec<Wish>, links: Vec<Arc<Link>>, epoch_start: Hash) {
     let batch = Nonce::batch(wishes.iter().map(|wish| wish.nonce));
     let root = batch.hash();
-    let mut calls = FuturesUnordered::from_iter(links.into_iter().filter_map(|link| link.begin_call(root)));
-    let message = Attestation::message(epoch_start, root);
+    let calls = links.into_iter().filter_map(|link| link.begin_call(epoch_start, root));
+    let mut calls = FuturesUnordered::from_iter(calls);
     while let Some(ended) = calls.next().await {
-        // A publisher that has yet to hear of a new epoch signs for the old one, which no client of this server could use.
-        let Some((publisher, signature)) = ended.ok().flatten().filter(|(key, signed)| key.signed(&message, signed))
-        else {
-            continue;
-        };
+        let Ok(Some((publisher, signature))) = ended else { continue };
         for (position, wish) in (0..).zip(wishes) {
             let path = batch.path(position.into()).collect();
             drop(wish.attestation.send(Attestation { publisher, signature, position, path })); // The client may have left.
@@ -130,7 +126,11 @@ async fn grant(wishes: Vec<Wish>, links: Vec<Arc<Link>>, epoch_start: Hash) {
 impl Link {
     /// Calls the publisher in a task of its own, since dropping a call would close its connection. It returns `None` if the
     /// result is not worth waiting for.
-    fn begin_call(self: Arc<Self>, root: Hash) -> Option<oneshot::Receiver<Option<(PublicKey, Signature)>>> {
+    fn begin_call(
+        self: Arc<Self>,
+        epoch_start: Hash,
+        root: Hash,
+    ) -> Option<oneshot::Receiver<Option<(PublicKey, Signature)>>> {
         let now = Instant::now();
         let is_silent = match &mut *self.probe_at.lock() {
             Some(at) if now < *at => return None,
@@ -146,8 +146,11 @@ impl Link {
             let mut call = std::pin::pin!(self.server.send(Call { bytes_max: 1 << 10, ..call }));
             let prompt = timeout(WAIT_MAX, &mut call).await.ok();
             let is_late = prompt.is_none();
-            *self.probe_at.lock() = is_late.then(|| Instant::now() + PROBE_EVERY);
             let signature = prompt.and_then(|reply| reply.ok()?.body[..].try_into().ok()).map(Signature);
+            // A publisher that has yet to hear of a new epoch signs for the old one, which no client of this server could use.
+            let message = Attestation::message(epoch_start, root);
+            let signature = signature.filter(|signature| self.publisher.key.signed(&message, signature));
+            *self.probe_at.lock() = signature.is_none().then(|| Instant::now() + PROBE_EVERY);
             _ = sender.send(signature.map(|signature| (self.publisher.key, signature)));
             if is_late {
                 drop(timeout(CALL_TIME_MAX, call).await);

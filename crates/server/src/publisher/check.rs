@@ -12,7 +12,7 @@ use std::{
 };
 use tokio::time::timeout;
 use troth_client::{Call, LightClient, Limits, Servers, SetupError};
-use troth_model::{Checked, Hash, Height, Network, Notice, ServerAddress, Timestamp, row};
+use troth_model::{Checked, EpochProof, Hash, Height, Network, Notice, Reply, ServerAddress, Timestamp, row};
 use troth_verify::TrustAnchor;
 
 use crate::{Error, updated_network};
@@ -20,6 +20,8 @@ use crate::{Error, updated_network};
 /// A block may be dated ahead of honest clocks, and those differ from each other.
 const CLOCK_MARGIN: Duration = Duration::from_secs(2);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// An operator's word is of the moment at which it is given. Whoever blocks the first check must not keep it alive.
+const VOUCH_TIME: Duration = Duration::from_secs(60);
 
 /// A time that ends when either of this machine's clocks says so, since the monotonic one stops during a suspension.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +34,6 @@ pub struct Lease {
 pub struct Checker {
     /// The hashes of the committees that cannot have retired, for so long.
     in_office: Vec<(Hash, Lease)>,
-    is_vouched: bool,
 }
 
 impl Lease {
@@ -46,14 +47,15 @@ impl Lease {
 }
 
 impl Checker {
-    /// It goes on from the check that dated `file`, if that still holds.
+    /// It goes on from the check that dated `file`, if that still holds, or from its operator's word for the file's committee.
     pub fn resuming(file: &Network, is_vouched: bool) -> Result<Self, Error> {
         let committee = TrustAnchor::new(file).map_err(SetupError::from)?.committee().hash();
         let now = wall_time();
         // A clock that is behind the file's date is wrong, and cannot tell how much is left.
         let checked = file.checked.filter(|checked| checked.at <= now.after(CLOCK_MARGIN));
-        let lease = checked.map(|checked| Lease { length: checked.until.since(now), ..Lease::beginning_now() });
-        Ok(Self { in_office: Vec::from_iter(lease.map(|lease| (committee, lease))), is_vouched })
+        let length = checked.map(|checked| checked.until.since(now)).max(is_vouched.then_some(VOUCH_TIME));
+        let lease = Lease { length: length.unwrap_or_default(), ..Lease::beginning_now() };
+        Ok(Self { in_office: vec![(committee, lease)] })
     }
 
     /// Returns today's `network.json`. If the network gives notice, it also returns the epoch's start and the lease on that.
@@ -74,34 +76,37 @@ impl Checker {
         let seconds = |seconds: u16| Duration::from_secs(seconds.into());
         let due = notice.pending.map(|pending| (pending, Timestamp(pending.due_at as u64 * 1000)));
         let lease = lease_until(due.map_or(dated.after(seconds(notice.seconds)), |(_, due)| due));
-        let next =
-            due.map(|(pending, due)| (pending.next_committee, lease_until(due.after(seconds(pending.next_seconds)))));
+        // If the change is given up, the old period holds for the next, after which the old keys could forge this one.
+        let next = due.map(|(pending, due)| {
+            (pending.next_committee, lease_until(due.after(seconds(pending.next_seconds.min(notice.seconds)))))
+        });
         self.in_office = Vec::from_iter([(committee, lease)].into_iter().chain(next));
-        self.is_vouched = false;
         let checked = (!lease.length.is_zero()).then(|| Checked { at: now, until: now.after(lease.length) });
         Ok((Network { checked, ..network }, (notice.seconds > 0).then(|| (trust.epoch_start(), lease))))
     }
 
-    /// Asks every address of the old file and the new for later epochs, and fails unless enough of them know of none.
+    /// Asks every address of the old file and the new for its last proof of an epoch, and fails unless enough of them have the
+    /// same as `trust`. It would not do that they know of no later epoch, since a forged one may have the true one's number.
     async fn confirm(&self, old: &Network, new: &Network, trust: &TrustAnchor) -> Result<(), Error> {
         let mut addresses = new.servers.clone();
         addresses.extend(old.servers.iter().filter(|address| !new.servers.contains(address)).cloned());
         let servers = &Servers::new(&Network { servers: addresses.clone(), ..new.clone() })?;
-        let denies = async |server| {
-            let call = Call::new(server, format!("/v1/epochs?after={}", trust.epoch()), Vec::new());
-            let reply = timeout(ANSWER_WAIT, servers.send(Call { bytes_max: 1 << 10, ..call })).await;
-            matches!(reply, Ok(Ok(reply)) if reply.body.is_empty()).then_some(server)
+        let agrees = async |server| {
+            let call = Call::new(server, format!("/v1/epochs?after={}", trust.epoch().saturating_sub(1)), Vec::new());
+            let call = servers.send(Call { bytes_max: Reply::EPOCHS_BYTES_MAX, ..call });
+            let proofs = EpochProof::decode_all(&timeout(ANSWER_WAIT, call).await.ok()?.ok()?.body).ok()?;
+            (proofs.last().map_or(trust.id(), |proof| proof.header.hash()) == trust.epoch_start()).then_some(server)
         };
         let committee = trust.committee();
         let is_in_office = |(hash, lease): &(Hash, Lease)| *hash == committee.hash() && !lease.left().is_zero();
-        let mut answers = FuturesUnordered::from_iter((0..addresses.len()).map(denies));
+        let mut answers = FuturesUnordered::from_iter((0..addresses.len()).map(agrees));
         let mut unheard = Vec::from_iter(0..addresses.len());
         let has_quorum = |unheard: &[usize]| {
             unheard.iter().filter(|&&server| server < committee.0.len()).count() <= committee.faults()
         };
         while let Some(answer) = answers.next().await {
             unheard.retain(|&server| Some(server) != answer);
-            if has_quorum(&unheard) && (self.is_vouched || self.in_office.iter().any(is_in_office)) {
+            if has_quorum(&unheard) && self.in_office.iter().any(is_in_office) {
                 return Ok(());
             }
         }
@@ -109,7 +114,7 @@ impl Checker {
         let forgeable = Vec::from_iter((0..addresses.len()).filter(|&server| !is_authentic(&addresses[server])));
         let vouching = "If you know that these validators have not been replaced, start this once with --vouch";
         Err(Error::Failed(if !has_quorum(&unheard) {
-            format!("no quorum has confirmed the validators: there was no answer from {}", urls(&unheard))
+            format!("no quorum has confirmed the validators: there was no such answer from {}", urls(&unheard))
         } else if !unheard.is_empty() {
             format!("no earlier check holds, so every address must answer, and {} did not. {vouching}", urls(&unheard))
         } else if !forgeable.is_empty() {
@@ -137,6 +142,10 @@ async fn read_notice(servers: &Servers) -> Result<(Notice, Timestamp, Timestamp)
         notice = found.ok_or_else(|| Error::Unanswered("a server did not send the network's notice".into()))?;
         warrant = answer.warrant;
     }
+    // The state of an epoch's last header shows no change as pending, and a liar may have withheld the proof of that end.
+    if warrant.header.ends_epoch() {
+        return Err(Error::Failed("an epoch has just ended".into()));
+    }
     let dated = warrant.header.header().time;
     Ok((notice, dated, dated.after(warrant.age)))
 }
@@ -149,4 +158,71 @@ fn is_authentic(address: &ServerAddress) -> bool {
 
 fn wall_time() -> Timestamp {
     Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use axum::{Router, body::Bytes, extract::RawQuery, routing::get};
+    use troth_model::Request;
+    use troth_testkit::TestChain;
+
+    /// A chain whose first epoch has ended by replacing so many validators.
+    fn replacing(count: u8) -> TestChain {
+        let mut chain = TestChain::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)");
+        chain.end_epoch(count);
+        chain
+    }
+
+    /// The `network.json` of `chain`, with an address for each of the `served` chains.
+    async fn file_of(chain: &TestChain, served: &[&TestChain]) -> Network {
+        let mut servers = Vec::new();
+        for &chain in served {
+            let (chain, copy) = (chain.clone(), chain.clone());
+            let query =
+                async move |body: Bytes| copy.serve(&Request::decode(&body).unwrap(), copy.header().time).unwrap();
+            let epochs = async move |RawQuery(query)| chain.serve_epochs(&query.unwrap()["after=".len()..]);
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            servers.push(ServerAddress { url: format!("http://{}", listener.local_addr().unwrap()) });
+            tokio::spawn(
+                axum::serve(listener, Router::new().route("/v1/epochs", get(epochs)).fallback(query)).into_future(),
+            );
+        }
+        Network { servers, epochs: EpochProof::encode_all(chain.trust.proofs()), ..chain.network.clone() }
+    }
+
+    #[tokio::test]
+    async fn one_honest_address_keeps_a_publisher_from_a_forged_epoch_with_the_true_ones_number() {
+        let (honest, forged) = (replacing(12), replacing(1));
+        for (last, is_confirmed) in [(&forged, true), (&honest, false)] {
+            let file = file_of(&forged, &[vec![&forged; 11], vec![last]].concat()).await;
+            let checker = Checker::resuming(&forged.network, false).unwrap();
+            assert_eq!(checker.confirm(&file, &file, &forged.trust).await.is_ok(), is_confirmed);
+        }
+    }
+
+    #[tokio::test]
+    async fn the_last_header_of_an_epoch_earns_no_lease_when_its_proof_is_withheld() {
+        let mut going_on = TestChain::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)");
+        going_on.commit(&[]);
+        let mut ended = replacing(0);
+        ended.trust = going_on.trust.clone();
+        for (chain, failure) in [(&going_on, None), (&ended, Some("an epoch has just ended".into()))] {
+            let servers = Servers::new(&file_of(chain, &[chain; 12]).await).unwrap();
+            assert_eq!(read_notice(&servers).await.err().map(|error| error.to_string()), failure);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_operators_word_holds_only_for_the_committee_in_the_file_and_not_for_long() {
+        let (honest, forged) = (replacing(12), replacing(1));
+        let file = file_of(&forged, &[vec![&forged; 9], vec![&honest; 3]].concat()).await;
+        let for_the_founders = Checker::resuming(&forged.network, true).unwrap();
+        assert!(for_the_founders.confirm(&file, &file, &forged.trust).await.is_err());
+
+        let mut checker = Checker::resuming(&file, true).unwrap();
+        assert!(checker.confirm(&file, &file, &forged.trust).await.is_ok());
+        checker.in_office[0].1.began_by_wall.0 -= VOUCH_TIME.as_millis() as u64;
+        assert!(checker.confirm(&file, &file, &forged.trust).await.is_err());
+    }
 }

@@ -121,6 +121,36 @@ fn a_publisher_that_is_cut_off_stops_signing_before_the_notice_could_run_out() {
     assert!(!signs());
 }
 
+#[test]
+fn a_publisher_that_lies_slowly_holds_up_only_the_first_replies() {
+    let mut site = Site::new();
+    let first_port = site.ports.first();
+    let [server, publisher] = [0, 49].map(|n| format!("127.0.0.1:{}", first_port + n));
+    assert_eq!(site.run(&["cluster", "init", "net", "--server", &server, "--publisher", &publisher]).code, 0);
+    site.serve(0);
+    crate::restores::until_ready(&site, 0);
+    let calls = Arc::new(AtomicUsize::new(0));
+    let counted = calls.clone();
+    let lie = async move || {
+        counted.fetch_add(1, Relaxed);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        vec![0_u8; 64]
+    };
+    Runtime::new().unwrap().block_on(async {
+        let listener = tokio::net::TcpListener::bind(&publisher).await.unwrap();
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(lie)).into_future());
+        let client = troth_client::HttpClient::new(&[]).unwrap();
+        let began = Instant::now();
+        for _ in 0..20 {
+            let url = format!("http://{server}/v1/epochs?attest={}&after=0", "00".repeat(32));
+            let reply = client.fetch(axum::http::Request::get(url).body(Vec::new().into())).await.unwrap();
+            assert!(reply.status().is_success() && !reply.headers().contains_key("troth-attestation"));
+        }
+        // After the first lie the server only probes, once a second, and no reply waits for that.
+        assert!((1..=1 + began.elapsed().as_secs() as usize).contains(&calls.load(Relaxed)), "{calls:?}");
+    });
+}
+
 struct Stopping(std::process::Child);
 
 impl Drop for Stopping {

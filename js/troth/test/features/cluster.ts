@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { vi } from "vitest";
 import { freePorts, ROOT, run, TROTH, troth } from "../../../testing/troth.js";
+import { Publisher } from "./publisher.js";
 
 export const SCHEMA_FILE = join(ROOT, "js/troth/test/features/schema.sql");
 /** Long enough for a busy machine. Only a test that fails waits it out. */
@@ -120,8 +121,12 @@ export class Cluster {
   readonly networkOption = ["--network", join(this.net, "network.json")];
   readonly memory = fs.mkdtempSync(join(MEMORY, "troth-features-"));
   readonly servers: Server[] = [];
+  readonly publisher: Publisher;
+  hasNotice = false;
 
-  private constructor(readonly port: number) {}
+  private constructor(readonly port: number) {
+    this.publisher = new Publisher(this.dir, port);
+  }
 
   static async reserve() {
     fs.mkdirSync(MEMORY, { recursive: true });
@@ -159,6 +164,8 @@ export class Cluster {
   /** The folders were made on another machine, so their operators vouch for them. */
   async #vouchAndStart() {
     for (const server of this.servers) await server.run("disk", "vouch", server.folder);
+    const folders = [this.net, ...this.servers.map(({ folder }) => folder)];
+    await this.publisher.start(folders.map((folder) => join(folder, "network.json")));
     for (const server of this.servers) server.start();
     await this.settle();
   }
@@ -197,6 +204,7 @@ export class Cluster {
   }
 
   async stop() {
+    this.publisher.stop();
     await Promise.all(this.servers.map((server) => server.stop()));
     fs.rmSync(this.memory, { recursive: true, force: true });
   }

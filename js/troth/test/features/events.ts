@@ -13,6 +13,7 @@ import type { Event, Scenario } from "./scenario.js";
 
 const BLOCK_BYTES = 4096;
 const DAMAGED_ONE_IN = 11;
+const NOTICE_SECONDS = 12;
 
 const anyValidator = ({ random, cluster }: Scenario) => random.pick(cluster.withRole("validator"));
 const anyServer = ({ random, cluster }: Scenario) => random.pick(cluster.withRole("validator", "leaver", "mirror"));
@@ -36,6 +37,28 @@ function damageLines({ folder }: Server, offset: number) {
   fs.writeFileSync(file, bytes, { flag: "r+" });
 }
 
+async function newestEpoch(scenario: Scenario) {
+  const phone = await scenario.proposer();
+  const newest = sql`SELECT number, first_height FROM troth_epochs ORDER BY number DESC LIMIT 1`;
+  const [epoch] = (await phone.query<{ number: bigint; first_height: bigint }>(newest)).rows;
+  if (!epoch) throw new Error("there is no epoch");
+  return epoch;
+}
+
+/** Lets other things happen while a change waits for its notice, and checks that the publisher's file has not outlived it. */
+async function waitOutNotice(scenario: Scenario, ending: bigint) {
+  const { checked } = scenario.cluster.publisher.published();
+  await scenario.interlude();
+  const endedAt = await until(async () => {
+    const { number, first_height } = await newestEpoch(scenario);
+    const last = sql`SELECT time_ms FROM troth_headers WHERE height = ${first_height - 1n}`;
+    const [header] = (await (await scenario.proposer()).query<{ time_ms: bigint }>(last)).rows;
+    if (number === ending || !header) throw new Error("the change has not been made");
+    return Number(header.time_ms);
+  });
+  scenario.comparison.compare("the epoch has outlasted its file's date", endedAt >= (checked?.until_ms ?? 0), true);
+}
+
 const changeOfCommittee: Event = {
   name: "change of committee",
   async play(scenario) {
@@ -54,9 +77,11 @@ const changeOfCommittee: Event = {
       leaver && `DROP SERVER '${await keyOf(leaver)}'`,
     ];
     scenario.note(`${newcomer ?? "nobody"} joins, and ${leaver ?? "nobody"} leaves`);
+    const { number } = await newestEpoch(scenario);
     await scenario.pass(changes.filter(Boolean).join("; "));
-    if (newcomer) newcomer.role = "validator";
     if (leaver) leaver.role = "leaver";
+    if (cluster.hasNotice) await waitOutNotice(scenario, number);
+    if (newcomer) newcomer.role = "validator";
     await scenario.interlude();
   },
 };
@@ -186,6 +211,16 @@ export const EVENTS: Event[] = [
   },
   changeOfCommittee,
   changeOfCommittee,
+  {
+    // With the same name, it never begins during another change.
+    name: changeOfCommittee.name,
+    isPossible: ({ comparison }) => comparison.workload.hasNewestRules,
+    async play(scenario) {
+      await scenario.pass(`SET NOTICE ${NOTICE_SECONDS} SECONDS`);
+      scenario.cluster.hasNotice = true;
+      await changeOfCommittee.play(scenario);
+    },
+  },
   {
     name: "rolling upgrade",
     isFault: true,

@@ -2,6 +2,7 @@
 
 import { type Phone, sql } from "troth";
 import { asText, command } from "./clients.js";
+import { until } from "./cluster.js";
 import type { Invariant, Scenario } from "./scenario.js";
 import { CHANGED_LINES, LINES, wordsOf } from "./traffic.js";
 
@@ -9,6 +10,7 @@ export const AFTER_EACH_EVENT: Invariant[] = [
   everyServerHasTheRows,
   serversAgreeOnTheChain,
   anAnswerCanBeSaved,
+  everyServerPassesOnAttestations,
   nothingHasFailed,
 ];
 export const AT_THE_END: Invariant[] = [everyServerHasEveryLine, serversAgreeOnTheHistory, nothingHasFailed];
@@ -31,6 +33,16 @@ async function everyServerHasEveryLine(scenario: Scenario) {
 /** It is verified at the end, with the first `network.json`. */
 async function anAnswerCanBeSaved({ cluster, comparison }: Scenario) {
   await comparison.query("SELECT * FROM whole", "save", await command(cluster.net));
+}
+
+/** All servers are up, so the publisher must have found its way through whatever has happened. */
+async function everyServerPassesOnAttestations({ cluster }: Scenario) {
+  for (const server of cluster.hasNotice ? cluster.servers : []) {
+    await until(async () => {
+      const { headers } = await fetch(`${server.url}/livez?attest=${"00".repeat(32)}`);
+      if (!headers.has("troth-attestation")) throw new Error(`${server} passes on no attestation`);
+    });
+  }
 }
 
 function serversAgreeOnTheChain(scenario: Scenario) {
