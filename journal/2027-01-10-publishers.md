@@ -72,3 +72,26 @@ That is 2.2 times the capacity, where the target is three. We have not profiled 
 Eight visits of five queries in a real Chromium, over plain HTTP, agreed with the model. With a publisher each took 1 connection and 5 calls of 639 bytes. With none it took 12 or 13 connections and 17 calls.
 
 The client's new code adds to a browser's first download, which measured 257,344 bytes in Brotli. Deferring `Binder::alike` and `Binder::converted` saved 2.5 KB, but a donor's queries call both.
+
+## An independent review
+These were found by reading, and are fixed.
+
+| What broke | The fix |
+|---|---|
+| After a gap, retired keys could show a publisher a forged epoch with the true one's number. Honest addresses then knew of no later epoch, which counted as agreement. The client had the same hole, and only there was it closed | Every address must give the same last proof |
+| `--vouch` held until the first check succeeded, and for any committee that the publisher was shown | It is a lease of a minute on the file's committee |
+| An epoch's last header shows no pending change, so with its proof withheld it earned a whole lease | A publisher refuses that header |
+| The next committee inherited a lease of the next period. If the change is given up, the old period goes on, and may be shorter | It inherits the shorter one. This has no test |
+| With a timeout under 8 s, an honest address had less time for the proofs than it had before, so retired keys won where they used to lose | Such a request asks for the proofs in one step |
+| With the publishers down and one address silent, a late reply timed out where it used to be accepted | The cross-check begins after a third of the timeout at the latest |
+| A publisher that lied just within 500 ms held up every first reply | Only a true signature counts as an answer |
+| A cache that repeats an old `Date` with no `Age` made an old file new | The device's clock must agree too |
+
+With three of twelve servers paused for 40 s and a notice of 20 s, the lease never fell below 9 s, and 12 new clients of the command took 28 to 374 ms.
+The seeded test now sets a notice, and changes its committee beside a publisher and other events.
+
+These costs remain.
+- A liar that names an unknown hash and withholds the proofs can add 2.5 s to a cross-check.
+- After a gap, one dead server keeps a publisher silent until an operator vouches. Clients then have the old rule, at its old cost. Publishers that took up each other's leases would narrow this.
+- A publisher's port has no admission, so it needs a firewall. A flood can silence it, which deceives nobody.
+- A new browser is deceived by retired keys and an old file if its clock and the host's are both behind. We count the host as part of the publisher, since it serves the verifier.
