@@ -89,6 +89,7 @@ These were found by reading, and are fixed.
 
 With three of twelve servers paused for 40 s and a notice of 20 s, the lease never fell below 9 s, and 12 new clients of the command took 28 to 374 ms.
 The seeded test now sets a notice, and changes its committee beside a publisher and other events.
+Its first run found the worst bug: after the first `SET NOTICE` no backup could be taken. Backups, state syncs and rebuilds derive a height's catalogue from the enacted proposals, and knew nothing of the table that a notice adds.
 
 These costs remain.
 - A liar that names an unknown hash and withholds the proofs can add 2.5 s to a cross-check.

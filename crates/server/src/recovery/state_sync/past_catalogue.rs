@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use troth_database::{StateBuilderError, StoreError};
 use troth_model::{
-    Catalogue, Cell, Change, ColumnId, Condition, EpochProof, Height, Job, JobStatus, Order, Proposal, Rows, Rules,
-    Scan, SchemaChange, TableId, Version, Versions, row,
+    Catalogue, Cell, Change, ColumnId, Condition, EpochProof, Height, Job, JobStatus, Notice, Order, Proposal, Rows,
+    Rules, Scan, SchemaChange, TableId, Version, Versions, row,
     system::{jobs, proposals},
     wire,
 };
@@ -24,7 +24,8 @@ pub struct PastCatalogue {
 
 enum Event {
     Rules(u16),
-    Enacted(SchemaChange),
+    /// A proposal's change of the schema, and the notice that it sets. The first notice adds a table.
+    Enacted(Option<SchemaChange>, Option<u16>),
     Concluded(Job),
 }
 
@@ -58,14 +59,15 @@ impl PastCatalogue {
     pub fn add(&mut self, table: TableId, row: &[Cell]) -> Result<(), Error> {
         let unknown = |_| Error::Failed("the network has changed its schema in an unknown format; update Troth".into());
         let event = if self.first.table(table).is_some_and(|table| table.name == jobs::NAME) {
-            Some(Event::Concluded(Job::from_row(row).map_err(unknown)?))
+            Event::Concluded(Job::from_row(row).map_err(unknown)?)
         } else {
             let encoded = row::cell(row, proposals::ENCODED).bytes().unwrap_or_default();
             let proposal: Proposal = wire::decode(encoded, row::BYTES_MAX, "proposal").map_err(unknown)?;
-            proposal.changes.iter().find_map(Change::schema).cloned().map(Event::Enacted)
+            let changes = || proposal.changes.iter();
+            Event::Enacted(changes().find_map(Change::schema).cloned(), changes().find_map(Change::notice))
         };
         let since = Version(row::cell(row, ColumnId::SINCE).int().unwrap_or_default());
-        self.events.extend(event.map(|event| ((since.height(), Some(since)), event)));
+        self.events.insert((since.height(), Some(since)), event);
         Ok(())
     }
 
@@ -76,7 +78,11 @@ impl PastCatalogue {
                 let rules = Rules::of_version(version).map_err(troth_node::Error::from)?;
                 catalogue.evolve(rules, catalogue.tables().into()).map_err(|error| Error::Failed(error.to_string()))
             }
-            Event::Enacted(change) => Ok(change.apply(&catalogue).map_err(StateBuilderError::from)?),
+            Event::Enacted(change, notice) => {
+                let changed = change.map(|change| change.apply(&catalogue)).transpose();
+                let catalogue = changed.map_err(StateBuilderError::from)?.unwrap_or(catalogue);
+                Ok(notice.and_then(|seconds| Notice::add_table(&catalogue, seconds)).unwrap_or(catalogue))
+            }
             Event::Concluded(job) => Ok(job.conclude(&catalogue).map_err(StoreError::from)?),
         })
     }
