@@ -207,7 +207,9 @@ mod tests {
         going_on.commit(&[]);
         let mut ended = replacing(0);
         ended.trust = going_on.trust.clone();
-        for (chain, failure) in [(&going_on, None), (&ended, Some("an epoch has just ended".into()))] {
+        for (chain, failure) in
+            [(&going_on, None), (&ended, Some(Error::Failed("an epoch has just ended".into()).to_string()))]
+        {
             let servers = Servers::new(&file_of(chain, &[chain; 12]).await).unwrap();
             assert_eq!(read_notice(&servers).await.err().map(|error| error.to_string()), failure);
         }
