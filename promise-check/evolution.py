@@ -98,7 +98,7 @@ def approval_in_another_network(run: "Run", changes: str, key: str) -> str:
     """Founds a second network, proposes the same changes there, and approves them with this key."""
     folder = run.root / "other"
     options = ["--network", folder / "network.json", "--home", folder / "home"]
-    with subprocess.Popen([run.troth, "cluster", "up", folder, "--servers=1", "--port=8000"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as other:
+    with subprocess.Popen([run.troth, "cluster", "up", folder, "--servers=1", "--port=8000", "--quota=50000", "--quota-per-day=1000"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as other:
         try:
             next(line for line in other.stdout or [] if line.startswith("ready"))
             statement = f"PROPOSE 'A change' AS $$ {changes} $$"

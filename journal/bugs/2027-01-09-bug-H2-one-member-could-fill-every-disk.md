@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # H2: under the default quota, one member could fill every validator
@@ -35,3 +35,8 @@ One short transaction of the member's own key may go into each block if it write
 **Cost.** On a disk with under 1 GB free, an honest import stops before the disk is full. Its writes expire, and only the servers' logs say why.
 
 **What is left.** Memory has no such guard. Many members can each take a part of what is left, renewals add up without counting as used, and a faulty leader orders what it likes. An independent review added that the exempt transactions can come to 1.4 GB a day.
+
+## The third fix: a stated capacity
+
+Under rules 4 the quotas together must fit in [a stated capacity](../2027-01-10-capacity-and-unfitted-bytes.md), and a held-back write is told why. Growth over more than a week, and a wider index, are in the limits.
+`all_default_quotas_together_fit_on_the_least_servers_disk` now passes, and `governance: capacity` has the other tests.

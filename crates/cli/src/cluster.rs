@@ -329,10 +329,14 @@ impl Contents {
         interrupt: &'a Interrupt,
     ) -> Result<impl FnOnce(&mut StateBuilder) -> Result<()>> {
         show::note(&self.quotas.describe(members, catalogue)?);
-        let default = quotas::default_quota(catalogue);
+        let (default, capacity) = self.quotas.settle(members, catalogue)?;
         let sources = load::open(&self.load, &self.mapping, &self.options, catalogue)?;
         Ok(move |genesis: &mut StateBuilder| {
-            genesis.add_quotas(|member| self.quotas.of(member, default))?;
+            let quota_of = |member| self.quotas.of(member, default);
+            match capacity {
+                Some(capacity) => genesis.add_quotas_within(capacity, quota_of),
+                None => genesis.add_quotas(quota_of),
+            }?;
             self.source.copy_into(genesis, interrupt)?;
             let progress = load::progress_bar(&sources);
             load::pour_all(sources, genesis, &progress, interrupt)?;

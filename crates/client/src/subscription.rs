@@ -209,9 +209,7 @@ impl Subscription {
 
     /// Takes on the labels of the `newest` catalogue, but none of the columns that it has gained.
     fn replan(&mut self, newest: &Catalogue) -> Result<(), AnswerError> {
-        let mut tables = self.catalogue.tables().to_vec();
-        tables.iter_mut().for_each(|table| table.follow_labels(newest.tables()));
-        let catalogue = self.catalogue.evolve(newest.rules(), tables).map_err(|_| AnswerError::LabelAdded)?;
+        let catalogue = self.catalogue.with_labels_of(newest);
         let command = self.sql.plan(&catalogue).command.map_err(|error| AnswerError::Sql(error.into()))?;
         self.plan = change_plan(command, &catalogue).map_err(|_| AnswerError::LabelAdded)?;
         Ok(())

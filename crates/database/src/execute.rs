@@ -2,6 +2,7 @@
 
 mod admit;
 mod ahead;
+pub(crate) mod capacity;
 mod claims;
 mod conflict;
 mod effort;
@@ -31,10 +32,11 @@ mod votes;
 pub mod work;
 
 pub use admit::{Inadmissible, Signer, Standings};
+pub use capacity::{CAPACITY_DAYS, capacity_needed, most_memory_for};
 pub use epochs::Transition;
 pub use harmless::is_harmless;
 pub use junk::InVain;
-pub use quota::{GRACE_BLOCKS, most_memory_for};
+pub use quota::GRACE_BLOCKS;
 pub use rehearsal::Rehearsal;
 pub use work::Allowance;
 
@@ -160,7 +162,7 @@ pub fn block(
     }
     let Run { spending, mut ledger, included_bytes, left_out, revoked, .. } = run;
     let in_vain = junk::charge(parent, &mut ledger, time, candidates, &left_out, &may_start)?;
-    let outdates_verdicts = !revoked.is_empty() || !ledger.new_quotas.is_empty();
+    let outdates_verdicts = !revoked.is_empty() || !tables.enacted_quotas.is_empty();
     ledger.record(&mut tables)?;
 
     // A header cannot be in the state that it commits to, so each block adds its parent's.
@@ -279,7 +281,7 @@ impl Run<'_> {
         match ending {
             Ending::Committed => {
                 revoked.extend(tables.revoked.drain(..));
-                ledger.new_quotas.extend(tables.new_quotas.drain(..));
+                tables.enacted_quotas.extend(tables.new_quotas.drain(..));
             }
             _ => tables.roll_back()?,
         }

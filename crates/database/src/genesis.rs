@@ -12,7 +12,7 @@ mod unfinished;
 
 use crate::{
     Quota, State,
-    execute::{quota, rules},
+    execute::{capacity, quota, rules},
     saved,
     schema::Schema,
 };
@@ -22,7 +22,7 @@ use intake::{Intake, Runs};
 use sizes::Sizes;
 use std::{collections::BTreeSet, io, path::Path, sync::Arc};
 use troth_model::{
-    Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, Reason, TableId, Value, Version,
+    Capacity, Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, Reason, TableId, Value, Version,
     row::{self, Cells},
     system::keys,
     wire::Reader,
@@ -115,6 +115,21 @@ impl StateBuilder {
             self.add_new(table, &quota::first_row(since, member, quota))?;
         }
         Ok(())
+    }
+
+    /// The same, and states the servers' `capacity`, in which those quotas must fit.
+    pub fn add_quotas_within(
+        &mut self,
+        stated: Capacity,
+        quota_of: impl Fn(i64) -> Quota,
+    ) -> Result<(), StateBuilderError> {
+        let table = self.schema.capacity.ok_or_else(StateBuilderError::misfit)?;
+        let needed = capacity::capacity_needed(self.catalogue(), self.members.iter().map(|&member| quota_of(member)));
+        if !stated.covers(needed) {
+            return Err(Reason::OverCapacity { needed, stated }.into());
+        }
+        self.add_new(table, &capacity::row_of(Version::new(self.height, 0), stated))?;
+        self.add_quotas(quota_of)
     }
 
     /// `values` are the declared columns. Rules between rows are checked by [`Self::finish`].

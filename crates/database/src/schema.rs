@@ -3,7 +3,7 @@
 use crate::price::Price;
 use troth_model::{
     Catalogue, Era, RuleKind, Table, TableId, TrieId,
-    system::{approvals, epochs, jobs, key_scopes, members, proposals, quotas, servers},
+    system::{approvals, capacity, epochs, jobs, key_scopes, members, proposals, quotas, servers},
 };
 use troth_trie::{Shape, StoreError};
 
@@ -25,6 +25,8 @@ pub struct Schema {
     pub epochs: Option<EpochTables>,
     /// `None` under rules 1.
     pub jobs: Option<TableId>,
+    /// `None` before rules 4.
+    pub capacity: Option<TableId>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +68,7 @@ impl Schema {
             constraints: constraints_of(&enforced),
             enforced,
             jobs,
+            capacity: governance_table(&catalogue, capacity::NAME),
             quotas,
             key_scopes,
             governance,

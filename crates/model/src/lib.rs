@@ -66,15 +66,17 @@ pub use query::{
 pub use reason::Reason;
 pub use rules::{Rules, UnknownRules};
 pub use schema::{
-    annotations::{Annotations, Comment, View},
+    annotations::{Annotations, Comment},
     catalogue::{Catalogue, CatalogueError, Era, TableId, TrieId},
     change::{SchemaChange, SchemaEdit, keyless_reference},
     job::{Job, JobKind, JobStatus},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},
     notice::{Notice, PendingChange},
     paging::PAGE_ENDS_BYTES_MAX,
+    role::Role,
     row_rules, system,
     table::{Column, ColumnId, Index, IndexState, Rule, RuleKind, Table},
+    view::{Binding, Referent, View, ViewId},
 };
 pub use signing::{BadKey, PublicKey, SecretKey, Signature};
 pub use time::{Period, Timestamp};
@@ -84,7 +86,7 @@ pub use transaction::{
     consent::Consent,
     governance::{Approval, Change, Governance, Proposal, Vote, supermajority},
     id::TransactionId,
-    quota::Quota,
+    quota::{Capacity, Quota},
     read_set::{Range, Reads},
     reason,
     receipt::{Ending, Receipt},

@@ -62,6 +62,14 @@ pub struct Rules {
     pub checks_name_their_zone: bool,
     /// Whether a network can set a period for which each change of its validators or rules waits. See [`crate::Notice`].
     pub gives_notice: bool,
+    /// Whether views and jobs refer to tables and columns by their ids, and the catalogue may give those roles and new names.
+    pub has_permanent_ids: bool,
+    /// The version of the planner in whose dialect a view is declared.
+    pub dialect_of_views: u8,
+    /// Whether a network can state its servers' capacity, which the members' quotas together may not exceed.
+    pub has_capacity: bool,
+    /// Whether a member pays for a transaction that a block holds without giving it a receipt. If not, voters bound such bytes.
+    pub charges_without_receipt: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -113,6 +121,10 @@ impl Rules {
         withholds_text_from_reasons: false,
         checks_name_their_zone: false,
         gives_notice: false,
+        has_permanent_ids: false,
+        dialect_of_views: 2,
+        has_capacity: false,
+        charges_without_receipt: true,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -165,6 +177,10 @@ impl Rules {
         checks_name_their_zone: true,
         names_histories: true,
         gives_notice: true,
+        has_permanent_ids: true,
+        dialect_of_views: 5,
+        has_capacity: true,
+        charges_without_receipt: false,
         ..*Self::V3
     };
 
@@ -176,7 +192,11 @@ impl Rules {
 
     /// Whether a block may hold any statement that this build can decode.
     pub fn allows_every_statement(&self) -> bool {
-        self.has_governance && self.has_revocable_votes && self.has_unicode_case && self.gives_notice
+        self.has_governance
+            && self.has_revocable_votes
+            && self.has_unicode_case
+            && self.gives_notice
+            && self.has_capacity
     }
 
     /// The alphabet of the constraints and views that are declared under these rules.

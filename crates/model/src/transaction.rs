@@ -171,6 +171,11 @@ impl SignedTransaction {
             {
                 Err(Malformed("transaction: SET NOTICE needs version 4 of the rules"))
             }
+            Statement::Govern(Governance::Propose { changes, .. })
+                if !rules.has_capacity && changes.iter().any(|change| change.capacity().is_some()) =>
+            {
+                Err(Malformed("transaction: SET CAPACITY needs version 4 of the rules"))
+            }
             Statement::Govern(_) | Statement::SetScope { .. } if !rules.has_governance => {
                 Err(Malformed("transaction: PROPOSE, APPROVE, ENACT and scopes of keys need version 2 of the rules"))
             }

@@ -147,6 +147,11 @@ impl Intake {
         self.mempool.hold_back(members);
     }
 
+    /// Tells the sender of a pending `transaction` if this server holds it back. Other leaders may still include it.
+    pub fn refuse_if_held_back(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
+        self.mempool.held_back_member(transaction).map_or(Ok(()), |member| Err(Refusal::HeldBack { member }))
+    }
+
     pub fn is_pending(&self, transaction: &SignedTransaction) -> bool {
         self.mempool.holds(transaction)
     }

@@ -28,6 +28,10 @@ pub enum Refusal {
     /// It carries an encoded [`troth_model::BacklogProof`] if enough validators say the same, and otherwise no bytes.
     #[error("the network is overloaded with this member's writes; try again in a while")]
     Overloaded { proof: Vec<u8> },
+    #[error(
+        "this server's disk is nearly full, so it holds back the writes of member {member}; its operator must add room"
+    )]
+    HeldBack { member: i64 },
     #[error("the validators have not taken the transaction; try again soon, or ask another")]
     NotTaken,
     #[error("this server has not caught up since it started; ask another")]

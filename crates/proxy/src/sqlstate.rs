@@ -60,7 +60,7 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::SystemTable { .. } | Reason::NotOwner { .. } | Reason::NotMemberKey => "42501",
         Reason::KeyNotProven { .. } => "28000",
         Reason::TooManyKeys { .. } => "53400",
-        Reason::OverQuota { .. } => "53100",
+        Reason::OverQuota { .. } | Reason::OverCapacity { .. } => "53100",
         Reason::NotStaffKey { .. } | Reason::NotOwnKey { .. } => "42704",
         Reason::ReplacementNotAlone | Reason::ProposalNotAlone => "25001",
         Reason::TooFewConsents { .. } | Reason::TooFewApprovals { .. } => "42501",
@@ -74,7 +74,8 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::NoMemberLeft
         | Reason::ProposalExpired { .. }
         | Reason::AlreadyEnacted { .. }
-        | Reason::ProposalSuperseded { .. } => "55000",
+        | Reason::ProposalSuperseded { .. }
+        | Reason::CapacityHasChanged => "55000",
         Reason::ProposalTooLarge { .. } | Reason::SchemaTooLarge => "54000",
         Reason::SchemaHasChanged => "55000",
         Reason::InvalidSchemaEdit { .. } => "42P16",

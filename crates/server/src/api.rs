@@ -344,6 +344,7 @@ async fn submit(
         }
         let was_pending = intake.is_pending(&transaction);
         intake.offer_knowing(transaction.clone(), signed.as_ref())?;
+        intake.refuse_if_held_back(&transaction)?;
         Ok(!was_pending && intake.is_pending(&transaction))
     };
     // Only a member can send a new transaction, and the mempool limits each member. Were its writes counted against its

@@ -67,7 +67,7 @@ impl Simulation {
         let upgraded = first.upgraded().filter(|_| epoch.number() > 0 || ending.is_some());
         let (state, catalogue) = (Arc::new(MemoryStore::default()), upgraded.unwrap_or_else(|| (**first).clone()));
         let catalogue = match epoch.rules().expect("the rules are known") {
-            Some(rules) => catalogue.evolve(rules, catalogue.tables().into()).expect("the rules are no older"),
+            Some(rules) => catalogue.under_rules(rules, &[]).expect("the rules are no older"),
             None => catalogue,
         };
         let mut genesis =

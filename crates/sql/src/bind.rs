@@ -53,7 +53,7 @@ pub fn command(
     zone: Zone,
     catalogue: &Catalogue,
 ) -> Checked<(Command, bool)> {
-    let alphabet = if dialect >= Dialect::V5 { Alphabet::Unicode } else { Alphabet::Ascii };
+    let alphabet = dialect.alphabet();
     bind(Binder { kinds, zone, dialect, alphabet, ..Binder::new(parameters) }, statement, catalogue)
 }
 

@@ -143,6 +143,10 @@ impl Dialect {
             _ => Self::V5,
         }
     }
+
+    fn alphabet(self) -> troth_model::Alphabet {
+        if self >= Self::V5 { troth_model::Alphabet::Unicode } else { troth_model::Alphabet::Ascii }
+    }
 }
 
 /// Reads one statement, with or without its `;`. `$1` is the first of `parameters`.

@@ -71,21 +71,21 @@ impl Schema {
         let dialect = if self.rules.reserves_transaction_words { Dialect::V2 } else { Dialect::V1 };
         let mut definitions = grammar::definitions(dialect, text)?;
         grammar::gather_primary_keys(&mut definitions);
-        definitions.iter().try_for_each(|definition| self.define(definition, text))?;
+        for definition in &definitions {
+            self.annotate(definition, text)?;
+            self.define(definition)?;
+        }
         Ok(self)
     }
 
-    /// `text` is what the definition was read from.
-    fn define(&mut self, definition: &Definition, text: &str) -> Checked<()> {
+    /// Applies what `definition` does to types and tables. Views and comments are left to [`Self::annotate`].
+    fn define(&mut self, definition: &Definition) -> Checked<()> {
         let name = match definition {
             Definition::Enumeration { name, labels } => self.create_enumeration(name, labels).map(|()| name),
             Definition::Table(table) => self.create_table(table).map(|()| &table.name),
             Definition::Alter(alter) => self.alter_table(alter).map(|()| &alter.name),
             Definition::Index(index) => self.create_index(index).map(|()| &index.table),
-            Definition::View { name, query } => self.create_view(name, text, *query).map(|()| name),
-            Definition::Comment { relation, column, text } => {
-                self.comment(relation, column.as_ref(), text.as_deref()).map(|()| relation)
-            }
+            Definition::View { name, .. } | Definition::Comment { relation: name, .. } => Ok(name),
         }?;
         if Catalogue::encoded_len(self.rules, &self.tables, &self.annotations) > Catalogue::BYTES_MAX {
             return Err(name.span.mistake("the schema has grown too large to send to a phone", "declare less"));

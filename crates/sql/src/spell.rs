@@ -169,7 +169,7 @@ fn expression(written: &Expression, scale: i32, column: &impl Fn(ColumnId) -> Le
                 Some((time, scale)) => expression(time, scale.into(), column),
                 None => expression(time, 0, column),
             };
-            times_ten_to(-scale, format!("{}({time})", format!("{period:?}").to_lowercase()))
+            times_ten_to(-scale, format!("{}({time})", format!("{period:?}").to_ascii_lowercase()))
         }
         Expression::Arithmetic(Operator::Divide | Operator::Remainder, ..) | Expression::Bounded(..) if scale != 0 => {
             times_ten_to(-scale, operand(written, 0))

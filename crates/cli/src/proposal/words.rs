@@ -40,6 +40,11 @@ fn change(change: &Change, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<S
             "Have each later change of the validators, of the rules or of this period wait for {seconds} s after it is enacted."
         ),
         Change::SetQuota { member, quota: size } => format!("Set the quota of member {member} to {}.", quota(size)),
+        Change::SetCapacity(capacity) => {
+            format!(
+                "State that every server keeps {capacity} free for the members' writes. Their quotas must fit in that."
+            )
+        }
     }]
 }
 

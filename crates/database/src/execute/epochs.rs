@@ -2,7 +2,7 @@
 //!
 //! The block that writes the next epoch's row is the last of its own. The next epoch's first block adds the proof to that row.
 
-use super::{Failure, members, servers, tables::Tables};
+use super::{Failure, jobs, members, servers, tables::Tables};
 use crate::{State, schema::EpochTables};
 use troth_model::{
     Cell, Committee, EpochConfig, EpochProof, Header, Height, Malformed, PublicKey, Rules, Version, row,
@@ -58,7 +58,10 @@ impl Transition<'_> {
                 let config =
                     parent.epoch_config(parent_header.epoch + 1)?.ok_or(Malformed("first block of an epoch"))?;
                 let rules = Rules::of_version(config.rules).map_err(troth_model::CatalogueError::from)?;
-                (rules != old.rules()).then(|| old.evolve(rules, old.tables().into())).transpose()?
+                if rules == old.rules() {
+                    return Ok(None);
+                }
+                Some(old.under_rules(rules, &parent.enacted_schema_changes()?)?)
             }
         };
         new.map(|catalogue| parent.with_catalogue(catalogue)).transpose()
@@ -71,7 +74,9 @@ impl Transition<'_> {
             Self::Found(committee) => found(tables, ids, tables.schema().catalogue.rules(), committee).map(drop),
             Self::Close(committee) => close(tables, ids, committee),
             Self::Name => restart(tables, ids),
-            Self::Open(certificate) => open(tables, ids, parent_header, certificate),
+            Self::Open(certificate) => {
+                open(tables, ids, parent_header, certificate).and_then(|()| jobs::record_table_ids(tables))
+            }
         };
         match applied {
             Ok(()) => Ok(()),

@@ -3,20 +3,42 @@
 //! An approval is stored with the key that gave it, and counts only while that key is a member's own. So replacing a stolen
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
-use super::{Failure, Signer, jobs, keys, members, notices, servers, tables::Tables, votes};
-use crate::{price::encoded_length, schema::GovernanceTables};
+use super::{Failure, Signer, capacity, epochs, jobs, keys, members, notices, tables::Tables, votes};
+use crate::{State, price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
 use troth_model::{
-    Approval, Catalogue, Cell, Change, ColumnId, Condition, Consent, Governance, Hash, Proposal, PublicKey, Reason,
-    SignedTransaction, Value, Vote, row, supermajority,
+    Approval, Catalogue, Cell, Change, ColumnId, Condition, Consent, EpochConfig, Governance, Hash, Malformed,
+    Proposal, PublicKey, Reason, Rules, SchemaChange, SignedTransaction, Value, Version, Vote, row, supermajority,
     system::{approvals, proposals},
     wire,
 };
+use troth_trie::StoreError;
 
 /// A change of the schema copies, encodes and decodes the whole catalogue.
 const CATALOGUE_BYTES_PER_WORK: usize = 4;
 /// Each constraint of a new table is compared with the indexes of that table, or the constraints of its parent.
 const WORK_PER_EDIT_BYTE: usize = 2;
+
+impl State {
+    /// Returns every change that a proposal has made to the schema, in no particular order.
+    pub(super) fn enacted_schema_changes(&self) -> Result<Vec<SchemaChange>, StoreError> {
+        let Some(ids) = self.0.schema.governance else { return Ok(Vec::new()) };
+        let mut tables = Tables::new(self);
+        tables.begin(Version::default(), u64::MAX);
+        let is_enacted = Condition::Not(Condition::IsNull(proposals::ENACTED_AT).into());
+        // With no limit on work, only the store can fail.
+        let rows = match tables.select(ids.proposals, &is_enacted, usize::MAX) {
+            Err(Failure::Store(error)) => return Err(error),
+            rows => rows.unwrap_or_default(),
+        };
+        let mut changes = Vec::new();
+        for bytes in rows {
+            let row = row::decode(&self.catalogue().tables()[usize::from(ids.proposals.0)], &bytes)?;
+            changes.extend(proposal_of(&row)?.changes.iter().find_map(Change::schema).cloned());
+        }
+        Ok(changes)
+    }
+}
 
 /// Returns the id of the proposal that the statement has made, if it has made one.
 pub fn run(
@@ -35,7 +57,8 @@ pub fn run(
             let ids = ids?;
             Proposal::check(title, changes).map_err(Failure::Rejected)?;
             members::check(tables, ids, changes, tables.version(), Some(signer.member))?;
-            catalogue_after(tables, changes)?;
+            let catalogue = catalogue_after(tables, changes)?;
+            capacity::check(tables, changes, tables.version(), catalogue.as_ref())?;
             changes.iter().filter_map(Change::epoch).try_for_each(|change| servers::propose(tables, change))?;
             let proposal = Proposal {
                 transaction: transaction.id().hash,
@@ -110,6 +133,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     let mut row = row::decode(tables.table(ids.proposals)?, &bytes)?;
     members::check(tables, ids, &proposal.changes, members::since(&row)?, None)?;
     let mut catalogue = catalogue_after(tables, &proposal.changes)?;
+    capacity::check(tables, &proposal.changes, members::since(&row)?, catalogue.as_ref())?;
 
     let mut found = 0;
     let of_proposal = Condition::equal(approvals::PROPOSAL, Value::Bytes(id.0.to_vec()));
@@ -127,11 +151,16 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     }
 
     let epoch_plan = notices::plan(tables, id, &proposal.changes, members::since(&row)?, &mut catalogue)?;
+    if let Some(next) = epoch_plan.next_epoch().or(tables.next_epoch.as_ref()) {
+        let newest = catalogue.as_ref().or(tables.next_catalogue.as_ref());
+        check_room_for_rules(newest.unwrap_or(&tables.schema().catalogue), next)?;
+    }
 
     // A member chooses its staff's keys, and so what it costs to remove them. That must not save it from being dropped.
     // The limits on keys and on changes bound the work.
     tables.work.lift_limit();
     proposal.changes.iter().try_for_each(|change| members::apply(tables, ids, id, change))?;
+    capacity::apply(tables, &proposal.changes)?;
     if let Some((change, after)) = proposal.changes.iter().find_map(Change::schema).zip(catalogue.as_ref()) {
         jobs::follow(tables, change, after)?;
     }
@@ -156,6 +185,21 @@ fn catalogue_after(tables: &mut Tables, changes: &[Change]) -> Result<Option<Cat
     change.apply(catalogue).map(Some).map_err(Failure::Rejected)
 }
 
+/// Rejects an `ENACT` after which the `next` epoch could not begin, because its rules would make the catalogue too large.
+fn check_room_for_rules(catalogue: &Catalogue, next: &EpochConfig) -> Result<(), Failure> {
+    match Rules::of_version(next.rules) {
+        // Without the enacted changes, views are bound to more tables if anything, so the result is never too small.
+        Ok(rules) if rules != catalogue.rules() && rules.has_permanent_ids => {
+            catalogue.under_rules(rules, &[]).map(drop).map_err(|_| Failure::Rejected(Reason::SchemaTooLarge))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn proposal_of(row: &[Cell]) -> Result<Proposal, Malformed> {
+    wire::decode(row::cell(row, proposals::ENCODED).bytes().unwrap_or_default(), row::BYTES_MAX, "proposal")
+}
+
 /// The changes of a proposal that has been enacted.
 pub(super) fn changes_of(tables: &mut Tables, id: Hash) -> Result<Vec<Change>, Failure> {
     let ids = tables.schema().governance.ok_or(Failure::Rejected(Reason::NoGovernance))?;
@@ -166,8 +210,7 @@ fn find(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(Proposa
     let found = tables.get(ids.proposals, &[Cell::Null, Cell::Null, Cell::Bytes(&id.0)])?;
     let bytes = found.ok_or(Failure::Rejected(Reason::UnknownProposal { id }))?;
     let row = row::decode(tables.table(ids.proposals)?, &bytes)?;
-    let encoded = row::cell(&row, proposals::ENCODED).bytes().unwrap_or_default();
-    Ok((wire::decode(encoded, row::BYTES_MAX, "proposal")?, bytes.clone()))
+    Ok((proposal_of(&row)?, bytes.clone()))
 }
 
 /// The proposal and its row, unless it has been enacted or has expired.

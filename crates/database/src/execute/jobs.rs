@@ -35,13 +35,13 @@ pub fn follow(tables: &mut Tables, change: &SchemaChange, after: &Catalogue) -> 
             SchemaEdit::DropRules { table, name } => (&mut dropped, JobKind::Constraint, table, name),
             _ => continue,
         };
-        let subject = (kind, &table(id).name, name);
+        let subject = (kind, *id, name);
         if !list.contains(&subject) {
             list.push(subject);
         }
     }
     for (job, bytes) in pending(tables, id)? {
-        if dropped.contains(&(job.kind, &job.table, &job.name)) {
+        if dropped.contains(&(job.kind, job.table_in(after)?.0, &job.name)) {
             tables.remove(id, &bytes)?;
             store(tables, id, &Job { status: JobStatus::Cancelled, ..job })?;
         }
@@ -51,7 +51,18 @@ pub fn follow(tables: &mut Tables, change: &SchemaChange, after: &Catalogue) -> 
     let first = tables.count(id, Era::Live, Condition::TRUE)? as i64 + 1;
     (first..)
         .zip(begun)
-        .try_for_each(|(number, (kind, table, name))| store(tables, id, &Job::new(number, kind, table, name)))
+        .try_for_each(|(number, (kind, table, name))| store(tables, id, &Job::new(number, kind, after, table, name)))
+}
+
+/// Gives each pending job the id of its table, if the job began under rules that recorded only the table's name.
+pub fn record_table_ids(tables: &mut Tables) -> Result<(), Failure> {
+    let schema = tables.schema();
+    let Some(id) = schema.jobs.filter(|_| schema.catalogue.rules().has_permanent_ids) else { return Ok(()) };
+    for (job, bytes) in pending(tables, id)?.into_iter().filter(|(job, _)| job.table_id.is_none()) {
+        tables.remove(id, &bytes)?;
+        store(tables, id, &Job { table_id: Some(job.table_in(&schema.catalogue)?.0), ..job })?;
+    }
+    Ok(())
 }
 
 pub fn advance(tables: &mut Tables) -> Result<(), Failure> {

@@ -92,7 +92,7 @@ pub fn check(
                 }
                 members_after += 1;
             }
-            (Change::Schema(_) | Change::Epoch(_) | Change::Notice { .. }, _) => {}
+            (Change::Schema(_) | Change::Epoch(_) | Change::SetCapacity(_) | Change::Notice { .. }, _) => {}
             (_, None) => return Err(Failure::Rejected(Reason::UnknownMember { member })),
             (Change::DropMember { .. }, Some(_)) => members_after -= 1,
             (Change::SetQuota { .. }, Some(bytes)) => {
@@ -117,7 +117,7 @@ pub fn apply(tables: &mut Tables, ids: GovernanceTables, proposal: Hash, change:
         Change::DropMember { .. } => return keys::revoke_all(tables, member),
         Change::AddMember { key, quota, .. } => keys::add_own(tables, member, *key).map(|()| quota)?,
         Change::SetQuota { quota, .. } => quota,
-        Change::Schema(_) | Change::Epoch(_) | Change::Notice { .. } => return Ok(()),
+        Change::Schema(_) | Change::Epoch(_) | Change::SetCapacity(_) | Change::Notice { .. } => return Ok(()),
     };
     tables.new_quotas.push((member, *quota));
     tables.add(ids.members, &[Cell::Int(tables.version().0), Cell::Null, Cell::Int(member), Cell::Bytes(&proposal.0)])

@@ -74,6 +74,11 @@ pub(super) fn plan<'a>(
 }
 
 impl Plan<'_> {
+    /// The epoch that follows, if this one ends at once.
+    pub(super) fn next_epoch(&self) -> Option<&EpochConfig> {
+        self.ending.as_ref().map(|(_, _, next)| next)
+    }
+
     /// Nothing may reject the transaction afterwards.
     pub(super) fn carry_out(self, tables: &mut Tables) -> Result<(), Failure> {
         if let Some((stored, notice)) = self.row {

@@ -9,25 +9,24 @@ use super::{
     scope::{self, ScopedKey},
     tables::Tables,
 };
-use crate::{State, schema::shape_of};
+use crate::State;
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
 };
 use troth_model::{
-    Catalogue, Cell, Governance, Height, KEY_BYTES_MAX, Malformed, PublicKey, Quota, Reason, SignedTransaction, Slot,
-    Statement, Timestamp, Transaction, Version,
+    Cell, Governance, Height, Malformed, PublicKey, Quota, Reason, SignedTransaction, Statement, Timestamp,
+    Transaction, Version,
     row::{self, Cells},
-    seal::HASH_BYTES,
-    system::{self, headers, quotas},
+    system::{headers, quotas},
 };
-use troth_trie::{Shape, StoreError};
+use troth_trie::StoreError;
 
 /// A leader cannot know of the blocks that it has yet to execute. So for this many blocks after an account last had room, or
-/// a key was revoked, the member pays for what is ordered in vain. After that it is the leader's junk.
+/// a key was revoked, what is ordered in vain is not held against the leader. After that it is the leader's junk.
 pub const GRACE_BLOCKS: u64 = 128;
 /// A row takes a server's memory by its weight, which is 1 for each so many bytes or part of them.
-const BYTES_PER_WEIGHT: usize = 128;
+pub(super) const BYTES_PER_WEIGHT: usize = 128;
 /// Whether a transaction only revokes keys is asked before its signature is checked, so it must be cheap to decode.
 const REVOCATION_BYTES_MAX: usize = 4 << 10;
 
@@ -40,30 +39,6 @@ pub fn first_row(since: Version, member: i64, quota: Quota) -> Cells<'static> {
 /// What a row counts for in one index.
 pub fn of_row(bytes: usize) -> u64 {
     bytes.next_multiple_of(BYTES_PER_WEIGHT) as u64
-}
-
-/// The most memory that the interiors take for rows, whatever their keys, if they count for `bytes`.
-///
-/// The default quotas follow from it, and every party must work out the same ones whichever version it runs.
-pub fn most_memory_for(catalogue: &Catalogue, bytes: u64) -> u64 {
-    // See `docs/storage.md`. A segment or a comb takes its nodes, its filter, and twice its seal and its key.
-    const WEIGHT_PER_SEGMENT_MIN: u64 = 51;
-    const NODES_AND_FILTER_BYTES: usize = 560;
-    const SYSTEM_LABEL_BYTES: usize = 160;
-    let label_bytes = |shape: Shape| {
-        let slots = &shape.layout().slots;
-        let of_slot = |slot: &Slot| match slot.bytes_kept {
-            Some(kept) => 2 * (usize::from(kept).min(KEY_BYTES_MAX) + 2),
-            None => 20 + if slot.summed { 12 } else { 0 },
-        };
-        let has_text = slots.iter().any(|slot| slot.bytes_kept.is_some());
-        HASH_BYTES + slots.iter().map(of_slot).sum::<usize>() + if has_text { KEY_BYTES_MAX } else { 8 * slots.len() }
-    };
-    let shapes = catalogue.tries().flat_map(|id| shape_of(catalogue, id));
-    let declared = shapes.filter(|shape| !shape.table.name.starts_with(system::PREFIX));
-    let label_bytes = declared.map(label_bytes).fold(SYSTEM_LABEL_BYTES, usize::max);
-    let segments = bytes / (WEIGHT_PER_SEGMENT_MIN * BYTES_PER_WEIGHT as u64);
-    segments.saturating_mul((NODES_AND_FILTER_BYTES + 2 * label_bytes) as u64)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -220,20 +195,11 @@ pub(super) struct Ledger<'a> {
     keys: BTreeMap<PublicKey, Option<ScopedKey>>,
     /// The keys that have paid from their shares, and their members.
     paying_keys: BTreeMap<PublicKey, i64>,
-    /// The quotas that the block has enacted. They hold from the next block on.
-    pub new_quotas: BTreeMap<i64, Quota>,
 }
 
 impl<'a> Ledger<'a> {
     pub fn new(parent: &'a State, time: Timestamp) -> Self {
-        Self {
-            parent,
-            time,
-            members: BTreeMap::new(),
-            keys: BTreeMap::new(),
-            paying_keys: BTreeMap::new(),
-            new_quotas: BTreeMap::new(),
-        }
+        Self { parent, time, members: BTreeMap::new(), keys: BTreeMap::new(), paying_keys: BTreeMap::new() }
     }
 
     fn of(&mut self, member: i64) -> Result<Option<&mut Accounts>, StoreError> {
@@ -299,8 +265,8 @@ impl<'a> Ledger<'a> {
         Ok(())
     }
 
-    /// For a transaction that gets no receipt, but stays in the block log. Says whether any account has paid. It must be one
-    /// that can have let the transaction into a mempool, so that its debt keeps the next ones out.
+    /// For a transaction that gets no receipt, but stays in the block log. Says whether any account can have let the
+    /// transaction into a mempool. If the rules charge for it, that account pays, so that its debt keeps the next ones out.
     pub fn pay_in_vain(&mut self, signer: Signer, transaction: &SignedTransaction) -> Result<bool, StoreError> {
         let (height, key) = (self.parent.height().next(), transaction.signer());
         let is_barred = self.bar(signer, key, self.time)?.is_some();
@@ -313,9 +279,10 @@ impl<'a> Ledger<'a> {
             true => Some(Account::Rejections),
             false => accounts.first(signer, transaction, had_room).filter(|_| was_usable),
         };
-        account.map_or(Ok(false), |account| {
-            self.pay(signer, key, account, transaction.bytes().len() as u64).map(|()| true)
-        })
+        if let Some(account) = account.filter(|_| self.parent.rules().charges_without_receipt) {
+            self.pay(signer, key, account, transaction.bytes().len() as u64)?;
+        }
+        Ok(account.is_some())
     }
 
     /// Whether a barred key may have been usable within the grace, so that an honest leader can still order what it signed.
@@ -337,7 +304,7 @@ impl<'a> Ledger<'a> {
         let Some(id) = self.parent.0.schema.quotas else { return Ok(()) };
         let since = Version::new(self.parent.height().next(), 0);
         tables.begin(since, u64::MAX);
-        for (member, quota) in std::mem::take(&mut self.new_quotas) {
+        for (member, quota) in std::mem::take(&mut tables.enacted_quotas) {
             // The accounts have been renewed up to this block's date at the old rate.
             if let Some(accounts) = self.of(member)? {
                 accounts.quota = quota;

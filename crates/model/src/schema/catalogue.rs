@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// The version comes before the tables, since a program cannot read past tables whose types it does not know.
 const VERSION_MARK: [u8; 4] = [0; 4];
 
+/// A table's place in the catalogue. Tables are only appended, so it never changes and is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct TableId(pub u16);
 
@@ -28,7 +29,7 @@ pub struct TrieId {
     pub era: Era,
 }
 
-#[derive(Clone, Debug, Eq)]
+#[derive(Clone, Eq)]
 pub struct Catalogue {
     rules: &'static Rules,
     tables: Vec<Table>,
@@ -37,8 +38,15 @@ pub struct Catalogue {
     annotations: Annotations,
     bytes: Vec<u8>,
     hash: Hash,
-    /// How many columns each table had at the founding. It is not encoded: see [`Self::succeeding`].
+    /// How many columns each table had at the founding. Only a view of rules 2 or 3 needs it: see [`Self::succeeding`].
     founding_widths: Vec<usize>,
+}
+
+/// It shows only the hash, since the code to show every part would be in a browser's download.
+impl std::fmt::Debug for Catalogue {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "catalogue {}", self.hash)
+    }
 }
 
 impl PartialEq for Catalogue {
@@ -86,6 +94,7 @@ impl Catalogue {
     #[must_use]
     pub fn with_annotations(self, annotations: Annotations) -> Self {
         assert!(self.rules.has_annotations || annotations.is_empty(), "the caller heeds the rules");
+        assert!(annotations.views.iter().all(|view| view.binding.is_some() == self.rules.has_permanent_ids));
         Self::assemble(self.rules, self.tables, self.creation_order, annotations)
     }
 
@@ -95,15 +104,20 @@ impl Catalogue {
     }
 
     /// Adds [`system::quotas`], which needs a row for each member.
-    pub fn with_quotas(self) -> Self {
-        self.with_tables(&[system::quotas::table()])
+    pub fn with_quotas(&self) -> Self {
+        self.with_tables([self.tables.as_slice(), &[system::quotas::table()]].concat())
     }
 
     /// Adds all the tables that follow the declared ones in a new network: [`system::quotas`] and, if the rules have them,
     /// [`system::governance_tables`].
-    pub fn with_quotas_and_governance(self) -> Self {
+    pub fn with_quotas_and_governance(&self) -> Self {
         let catalogue = self.with_quotas();
-        if catalogue.rules.has_governance { catalogue.with_tables(&system::governance_tables()) } else { catalogue }
+        if !self.rules.has_governance {
+            return catalogue;
+        }
+        let mut tables = [catalogue.tables.as_slice(), &system::governance_tables()].concat();
+        system::add_newer(&mut tables, self.rules);
+        catalogue.with_tables(tables)
     }
 
     /// The catalogue after the closing block, by which a network of rules 1 comes to rules 2. `None` if it has newer rules
@@ -113,32 +127,53 @@ impl Catalogue {
         if self.rules.has_governance { None } else { self.evolve(Rules::V2, tables()).ok() }
     }
 
-    fn with_tables(mut self, added: &[Table]) -> Self {
-        let tables = [&self.tables, added].concat();
-        self.creation_order.extend(added_indexes(&self.tables, &tables));
-        Self::assemble(self.rules, tables, self.creation_order, self.annotations)
+    /// Returns this catalogue with the labels that its enumerations have gained in a `later` one, and with nothing else of that.
+    #[must_use]
+    pub fn with_labels_of(&self, later: &Self) -> Self {
+        let mut tables = self.tables.clone();
+        tables.iter_mut().for_each(|table| table.follow_labels(&later.tables));
+        self.with_tables(tables).succeeding(self)
+    }
+
+    fn with_tables(&self, tables: Vec<Table>) -> Self {
+        let creation_order = [self.creation_order.clone(), added_indexes(&self.tables, &tables)].concat();
+        Self::assemble(self.rules, tables, creation_order, self.annotations.clone())
     }
 
     /// The catalogue after a change of the schema or of the rules. Every trie keeps its number, and the tries of new indexes
     /// take the next ones.
     ///
-    /// It fails unless `tables` only appends to this catalogue's tables, columns and indexes. Whether the rows satisfy the
-    /// new catalogue is the caller's concern.
+    /// It fails unless every id keeps its meaning. So `tables` may append tables, columns and indexes, and under
+    /// [`Rules::has_permanent_ids`] give declared ones new names and roles. Views and comments then stay with their objects.
+    /// Whether names are distinct, and whether the rows satisfy the new catalogue, is the caller's concern.
     pub fn evolve(&self, rules: &'static Rules, tables: Vec<Table>) -> Result<Self, CatalogueError> {
+        self.evolve_with(rules, tables, self.annotations.clone())
+    }
+
+    pub(super) fn evolve_with(
+        &self,
+        rules: &'static Rules,
+        tables: Vec<Table>,
+        mut annotations: Annotations,
+    ) -> Result<Self, CatalogueError> {
         if !rules.has_catalogue_trailer || rules.version < self.rules.version {
             return Err(Malformed("change of the catalogue: it needs newer rules").into());
         }
-        if tables.len() < self.tables.len() || !tables.iter().zip(&self.tables).all(|(new, old)| new.extends(old)) {
+        let may_follow = |(new, old): (&Table, &Table)| {
+            new.extends(old) && (new.is_marked_like(old) || rules.has_permanent_ids && new.may_be_marked_after(old))
+        };
+        if tables.len() < self.tables.len() || !tables.iter().zip(&self.tables).all(may_follow) {
             return Err(Malformed("change of the catalogue: it does more than append").into());
         }
         check_bounds(&tables)?;
+        annotations.follow_names(&self.tables, &tables);
         let creation_order = self.creation_order.iter().copied().chain(added_indexes(&self.tables, &tables));
         // Decoding it applies every check that clients will.
-        Ok(Self::decode(&encode(rules, &tables, &Vec::from_iter(creation_order), &self.annotations))?.succeeding(self))
+        Ok(Self::decode(&encode(rules, &tables, &Vec::from_iter(creation_order), &annotations))?.succeeding(self))
     }
 
-    /// Takes over what an `earlier` catalogue of the same network knows of the founding. A catalogue that has only been
-    /// decoded takes itself for the first, so call this before reading SQL by any other.
+    /// Takes over what an `earlier` catalogue of the same network knows of the founding, on which views of rules 2 and 3 depend.
+    /// A catalogue that has only been decoded takes itself for the first, so call this before reading SQL by any other.
     #[must_use]
     pub fn succeeding(self, earlier: &Self) -> Self {
         Self { founding_widths: earlier.founding_widths.clone(), ..self }
@@ -148,7 +183,7 @@ impl Catalogue {
     #[must_use]
     pub fn refounded(self) -> Self {
         let mut annotations = self.annotations.clone();
-        for view in &mut annotations.views {
+        for view in annotations.views.iter_mut().filter(|view| view.binding.is_none()) {
             for (table, width) in (0..).map(TableId).zip(widths(&self.tables)) {
                 let seen = self.width_seen_by(view, table);
                 if seen != 0 && seen != width {
@@ -159,8 +194,8 @@ impl Catalogue {
         self.with_annotations(annotations)
     }
 
-    /// How many of the table's columns `view` can see, which are those that it had when the view was declared.
-    pub fn width_seen_by(&self, view: &View, table: TableId) -> usize {
+    /// How many of the table's columns a `view` without a binding can see, which are those that it had when the view was declared.
+    pub(super) fn width_seen_by(&self, view: &View, table: TableId) -> usize {
         // No proposal can declare a view, so each is as old as the network.
         let at_founding = self.founding_widths.get(usize::from(table.0)).copied().unwrap_or(0);
         view.noted_width(table).unwrap_or(at_founding)
@@ -176,7 +211,7 @@ impl Catalogue {
         check_bounds(&tables)?;
         let mut creation_order = added_indexes(&[], &tables);
         if rules.has_catalogue_trailer {
-            trailer::read(&mut reader, &mut tables, &mut creation_order)?;
+            trailer::read(&mut reader, rules, &mut tables, &mut creation_order)?;
         }
         if !tables.iter().all(|table| table.has_only_enforceable_rules(&tables)) {
             return Err(Malformed("catalogue: it has a constraint that validators cannot enforce").into());
@@ -192,12 +227,7 @@ impl Catalogue {
         if tables.iter().flat_map(Table::all_rules).any(|rule| rule.kind.is_newer_than(rules)) {
             return Err(Malformed("catalogue: it has a constraint that is newer than its rules").into());
         }
-        let mut annotations = Annotations::default();
-        if rules.has_annotations && !reader.0.is_empty() {
-            annotations = Some(reader.get("catalogue")?)
-                .filter(|read: &Annotations| !read.is_empty())
-                .ok_or(Malformed("catalogue"))?;
-        }
+        let annotations = Annotations::read(&mut reader, rules)?;
         reader.finish()?;
         Ok(Self {
             founding_widths: widths(&tables),
@@ -295,9 +325,7 @@ fn widths(tables: &[Table]) -> Vec<usize> {
 fn encode(rules: &Rules, tables: &[Table], creation_order: &[IndexId], annotations: &Annotations) -> Vec<u8> {
     if rules.has_catalogue_trailer {
         let mut bytes = wire::encode(&(VERSION_MARK, rules.version, tables, trailer::entries(tables, creation_order)));
-        if !annotations.is_empty() {
-            wire::put(&mut bytes, annotations);
-        }
+        annotations.write(&mut bytes);
         bytes
     } else {
         wire::encode(&tables)

@@ -222,7 +222,7 @@ pub fn keyless_reference(tables: &[Table], id: TableId) -> Option<&Rule> {
 }
 
 fn declared(tables: &mut [Table], id: TableId) -> Option<&mut Table> {
-    tables.get_mut(usize::from(id.0)).filter(|table| !table.name.starts_with(system::PREFIX))
+    tables.get_mut(usize::from(id.0)).filter(|table| !table.is_system())
 }
 
 fn can_gain(table: &Table, column: &Column) -> bool {

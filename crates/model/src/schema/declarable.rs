@@ -5,7 +5,7 @@
 
 use crate::{
     Catalogue, Column, ColumnId, Condition, Derived, Era, Expression, Index, KeyPart, Measure, Rule, RuleKind, Table,
-    Term, Type, Value, system,
+    Term, Type, Value,
 };
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ const JOB_NAME_BYTES_MAX: usize = 2048;
 /// `tables` are all those of the new catalogue.
 pub fn is_declarable(table: &Table, tables: &[Table]) -> bool {
     is_name(&table.name)
-        && !table.name.starts_with(system::PREFIX)
+        && !table.is_system()
         && table.is_within_bounds()
         && table.has_only_enforceable_rules(tables)
         && table.declared().iter().all(is_declarable_column)

@@ -6,7 +6,7 @@
 use super::change::drop_index;
 use crate::{
     Catalogue, Cell, Condition, IndexState, Malformed, Reason, Table, TableId, row,
-    system::jobs::{CURSOR, DETAIL, KIND, NUMBER, ROWS_DONE, ROWS_TOTAL, STATUS, SUBJECT, TABLE_NAME},
+    system::jobs::{CURSOR, DETAIL, KIND, NUMBER, ROWS_DONE, ROWS_TOTAL, STATUS, SUBJECT, TABLE_ID, TABLE_NAME},
     wire,
 };
 
@@ -15,7 +15,10 @@ use crate::{
 pub struct Job {
     pub number: i64,
     pub kind: JobKind,
+    /// The name that the table had when the job began.
     pub table: String,
+    /// It is `None` under rules 2 and 3, where a table's name cannot change.
+    pub table_id: Option<TableId>,
     /// The name of the index or the constraint.
     pub name: String,
     pub status: JobStatus,
@@ -54,11 +57,13 @@ impl JobStatus {
 }
 
 impl Job {
-    pub fn new(number: i64, kind: JobKind, table: &str, name: &str) -> Self {
+    /// The table must exist.
+    pub fn new(number: i64, kind: JobKind, catalogue: &Catalogue, table: TableId, name: &str) -> Self {
         Self {
             number,
             kind,
-            table: table.into(),
+            table: catalogue.tables()[usize::from(table.0)].name.clone(),
+            table_id: catalogue.rules().has_permanent_ids.then_some(table),
             name: name.into(),
             status: JobStatus::Pending,
             rows_done: 0,
@@ -77,6 +82,7 @@ impl Job {
             number: cell(NUMBER).int().ok_or(UNSOUND)?,
             kind: text(KIND)?.parse().map_err(|_| UNSOUND)?,
             table: text(TABLE_NAME)?.into(),
+            table_id: cell(TABLE_ID).int().map(u16::try_from).transpose().map_err(|_| UNSOUND)?.map(TableId),
             name: text(SUBJECT)?.into(),
             status: text(STATUS)?.parse().map_err(|_| UNSOUND)?,
             rows_done: cell(ROWS_DONE).int().ok_or(UNSOUND)?,
@@ -87,7 +93,7 @@ impl Job {
     }
 
     /// The encoded failure is kept in `detail`.
-    pub fn to_row<'a>(&'a self, since: Cell<'a>, detail: &'a mut Option<Vec<u8>>) -> [Cell<'a>; 12] {
+    pub fn to_row<'a>(&'a self, since: Cell<'a>, detail: &'a mut Option<Vec<u8>>) -> [Cell<'a>; 13] {
         let text = |text: &'a str| Cell::Bytes(text.as_bytes());
         *detail = self.failure.as_ref().map(wire::encode);
         [
@@ -103,11 +109,16 @@ impl Job {
             self.failure.as_ref().map_or(Cell::Null, |reason| text(reason.code())),
             detail.as_deref().map_or(Cell::Null, Cell::Bytes),
             Cell::Bytes(&self.cursor),
+            self.table_id.map_or(Cell::Null, |id| Cell::Int(id.0.into())),
         ]
     }
 
     pub fn table_in<'c>(&self, catalogue: &'c Catalogue) -> Result<(TableId, &'c Table), Malformed> {
-        catalogue.find(&self.table).ok_or(Malformed("job: its table does not exist"))
+        let found = match self.table_id {
+            Some(id) => catalogue.table(id).map(|table| (id, table)),
+            None => catalogue.find(&self.table),
+        };
+        found.ok_or(Malformed("job: its table does not exist"))
     }
 
     /// The place of the index that the job builds.

@@ -1,6 +1,6 @@
 //! The tables that the network writes itself. Their rows are proven like any others.
 
-use crate::{Column, ColumnId, KeyPart, Rule, RuleKind, Table, Term, Type};
+use crate::{Column, ColumnId, KeyPart, Rule, RuleKind, Rules, Table, Term, Type};
 
 /// No declared table's name starts with this.
 pub const PREFIX: &str = "troth_";
@@ -101,6 +101,21 @@ pub mod quotas {
     }
 }
 
+/// At most one row, with the [`crate::Capacity`] that the genesis or a proposal has stated.
+pub mod capacity {
+    use crate::{Column, ColumnId, Table, Type};
+    pub const NAME: &str = "troth_capacity";
+    pub const DISK_BYTES: ColumnId = ColumnId(2);
+    pub const MEMORY_BYTES: ColumnId = ColumnId(3);
+
+    pub(super) fn table() -> Table {
+        let mut table =
+            super::table("capacity", ["disk_bytes", "memory_bytes"].map(|name| Column::required(name, Type::Integer)));
+        table.set_primary_key(&[DISK_BYTES], &[]);
+        table
+    }
+}
+
 /// One row for each present member. A dropped member's row is in the history.
 pub mod members {
     use crate::ColumnId;
@@ -168,6 +183,8 @@ pub mod jobs {
     /// The whole [`crate::Reason`] of a failure. The column before it has the reason's code.
     pub const DETAIL: ColumnId = ColumnId(10);
     pub const CURSOR: ColumnId = ColumnId(11);
+    /// Only [`crate::Rules::has_permanent_ids`] has this column. It is NULL for a job that ended under earlier rules.
+    pub const TABLE_ID: ColumnId = ColumnId(12);
 }
 
 /// The tables of [`members`], [`proposals`], [`approvals`], [`servers`], [`epochs`], [`jobs`] and [`key_scopes`].
@@ -251,6 +268,19 @@ pub fn governance_tables() -> [Table; 7] {
     jobs.set_primary_key(&[jobs::NUMBER], &[jobs::STATUS]);
 
     [members, proposals, approvals, servers, epochs, jobs, key_scopes::table()]
+}
+
+/// Adds the system tables and columns that `rules` have beyond [`governance_tables`], unless `tables` have them already.
+///
+/// A genesis and a vote for newer rules both go through this. Under released rules, what it does must never change.
+pub(super) fn add_newer(tables: &mut Vec<Table>, rules: &Rules) {
+    let Some(jobs) = tables.iter_mut().find(|table| table.name == jobs::NAME) else { return };
+    if rules.has_permanent_ids && jobs.columns.len() == jobs::TABLE_ID.index() {
+        jobs.add_column(Column::optional("table_id", Type::Integer));
+    }
+    if rules.has_capacity && tables.iter().all(|table| table.name != capacity::NAME) {
+        tables.push(capacity::table());
+    }
 }
 
 pub fn tables() -> Vec<Table> {

@@ -1,12 +1,14 @@
 //! A table: its columns, its indexes and the rules for writing to it.
 
 use crate::{
-    Alphabet, Balance, Case, Cell, Condition, Derived, Era, Folding, Key, KeyPart, Layout, Rules, Slot, TableId, Term,
-    Type, Value, sorting, wire,
+    Alphabet, Balance, Case, Cell, Condition, Derived, Era, Folding, Key, KeyPart, Layout, Role, Rules, Slot, TableId,
+    Term, Type, Value, sorting, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// A column's place in a row. Every row starts with the two hidden columns that hold its version.
+/// A column's place in a row. Columns are only appended, so it never changes and is never reused.
+///
+/// Every row starts with the two hidden columns that hold its version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ColumnId(pub u8);
 
@@ -36,6 +38,9 @@ pub struct Table {
     /// New rules that older rows may still break, so nothing may rely on them. They are encoded in the catalogue's trailer.
     #[borsh(skip)]
     pub unchecked_rules: Vec<Rule>,
+    /// The roles of the table itself, which have no column, and of its columns. They ascend, and are encoded in the trailer too.
+    #[borsh(skip)]
+    pub roles: Vec<(Option<ColumnId>, Role)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -136,6 +141,7 @@ impl Table {
             indexes: Vec::new(),
             rules: Vec::new(),
             unchecked_rules: Vec::new(),
+            roles: Vec::new(),
         }
     }
 
@@ -212,13 +218,11 @@ impl Table {
             && self.indexes.iter().all(|index| is_sound(&index.live) && is_sound(&index.history))
     }
 
-    /// Whether the tries that were made for the `old` table mean the same under this one.
+    /// Whether the tries that were made for the `old` table mean the same under this one. Names and roles have no part in that.
     pub fn extends(&self, old: &Self) -> bool {
-        let is_same_column = |(new, old): (&Column, &Column)| {
-            new.name == old.name && new.kind.extends(&old.kind) && new.nullable == old.nullable
-        };
-        self.name == old.name
-            && self.primary_key == old.primary_key
+        let is_same_column =
+            |(new, old): (&Column, &Column)| new.kind.extends(&old.kind) && new.nullable == old.nullable;
+        self.primary_key == old.primary_key
             && self.columns.len() >= old.columns.len()
             && self.columns.iter().zip(&old.columns).all(is_same_column)
             && self.indexes.len() >= old.indexes.len()

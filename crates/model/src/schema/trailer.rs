@@ -3,7 +3,7 @@
 //! The trailer lists the indexes of all tables in the order in which they were created. Entry n owns tries 2n and 2n + 1.
 //! Entries are only ever appended, and a dropped index keeps its own, so a number never changes and is never reused.
 
-use crate::{Condition, Index, IndexState, Malformed, Rule, Table, TableId, wire::Reader};
+use crate::{ColumnId, Condition, Index, IndexState, Malformed, Role, Rule, Rules, Table, TableId, wire::Reader};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A table, and a place among its indexes.
@@ -18,6 +18,8 @@ pub struct Entry {
 }
 
 /// A further property of an index. An unknown one is refused, because ignoring it might let a server hide rows.
+///
+/// An entry has each kind at most once, in the order of their tags.
 #[derive(BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -25,15 +27,20 @@ enum Attribute {
     Condition(Condition) = 0,
     /// Only a primary index has this, on behalf of its table.
     UncheckedRules(Vec<Rule>) = 1,
+    /// [`Table::roles`]. Only a primary index has this too.
+    Roles(Vec<(Option<ColumnId>, Role)>) = 80,
 }
 
 pub fn entries(tables: &[Table], creation_order: &[IndexId]) -> Vec<Entry> {
     let entry = |&(table, index): &IndexId| {
-        let Table { indexes, unchecked_rules, .. } = &tables[usize::from(table.0)];
+        let Table { indexes, unchecked_rules, roles, .. } = &tables[usize::from(table.0)];
         let Index { state, condition, .. } = &indexes[usize::from(index)];
         let mut attributes = Vec::from_iter(condition.clone().map(Attribute::Condition));
         if index == 0 && !unchecked_rules.is_empty() {
             attributes.push(Attribute::UncheckedRules(unchecked_rules.clone()));
+        }
+        if index == 0 && !roles.is_empty() {
+            attributes.push(Attribute::Roles(roles.clone()));
         }
         Entry { table, index, state: *state, attributes }
     };
@@ -41,7 +48,12 @@ pub fn entries(tables: &[Table], creation_order: &[IndexId]) -> Vec<Entry> {
 }
 
 /// Sets the state and the condition of every index of `tables`, and fills `creation_order`, which has one place for each of them.
-pub fn read(reader: &mut Reader, tables: &mut [Table], creation_order: &mut [IndexId]) -> Result<(), Malformed> {
+pub fn read(
+    reader: &mut Reader,
+    rules: &Rules,
+    tables: &mut [Table],
+    creation_order: &mut [IndexId],
+) -> Result<(), Malformed> {
     const UNSOUND: Malformed = Malformed("catalogue");
     if reader.get::<u32>(UNSOUND.0)? as usize != creation_order.len() {
         return Err(UNSOUND);
@@ -49,20 +61,27 @@ pub fn read(reader: &mut Reader, tables: &mut [Table], creation_order: &mut [Ind
     // Each entry must name the next index of its table. None is then listed twice, and so none is missing.
     let mut next_indexes = vec![0u8; tables.len()];
     for place in creation_order {
-        let mut entry: Entry = reader.get(UNSOUND.0)?;
+        let entry: Entry = reader.get(UNSOUND.0)?;
         let table = tables.get_mut(usize::from(entry.table.0)).ok_or(UNSOUND)?;
         let next = &mut next_indexes[usize::from(entry.table.0)];
-        let condition = match entry.attributes.pop() {
-            None => None,
-            Some(Attribute::Condition(condition)) if Index::may_have(&condition) => Some(condition),
-            Some(Attribute::UncheckedRules(rules)) if entry.index == 0 && !rules.is_empty() => {
-                table.unchecked_rules = rules;
-                None
+        let mut condition = None;
+        for attribute in entry.attributes {
+            let is_for_table = entry.index == 0 && table.roles.is_empty();
+            match attribute {
+                Attribute::Condition(read) if condition.is_none() && Index::may_have(&read) => condition = Some(read),
+                Attribute::UncheckedRules(read)
+                    if is_for_table && table.unchecked_rules.is_empty() && !read.is_empty() =>
+                {
+                    table.unchecked_rules = read;
+                }
+                Attribute::Roles(read) if is_for_table && rules.has_permanent_ids && !read.is_empty() => {
+                    table.roles = read
+                }
+                _ => return Err(UNSOUND),
             }
-            _ => return Err(UNSOUND),
-        };
+        }
         let primary_lacks_rows = entry.index == 0 && (entry.state != IndexState::Ready || condition.is_some());
-        if entry.index != *next || primary_lacks_rows || !entry.attributes.is_empty() {
+        if entry.index != *next || primary_lacks_rows {
             return Err(UNSOUND);
         }
         let index = table.indexes.get_mut(usize::from(entry.index)).ok_or(UNSOUND)?;

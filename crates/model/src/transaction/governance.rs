@@ -5,8 +5,8 @@
 //! network and of the whole proposal, so an approval of the id is an approval of exactly those changes on that network.
 
 use crate::{
-    Announcement, Domain, EpochChange, Hash, PublicKey, Quota, Reason, Rules, SchemaChange, SchemaEdit, SecretKey,
-    Signature, digest, wire,
+    Announcement, Capacity, Domain, EpochChange, Hash, PublicKey, Quota, Reason, Rules, SchemaChange, SchemaEdit,
+    SecretKey, Signature, digest, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, time::Duration};
@@ -63,6 +63,8 @@ pub enum Change {
     Schema(SchemaChange) = 3,
     /// It makes its block the last of the epoch.
     Epoch(EpochChange) = 4,
+    /// The members' quotas, with this proposal's changes to them, must fit in it.
+    SetCapacity(Capacity) = 80,
     /// Sets the period of [`crate::Notice`].
     Notice {
         seconds: u16,
@@ -135,6 +137,8 @@ impl Proposal {
             || changes.iter().filter_map(Change::notice).count() > 1
         {
             return Err(Reason::EpochHasEnded);
+        } else if changes.iter().filter_map(Change::capacity).count() > 1 {
+            return Err(Reason::CapacityHasChanged);
         }
         changes.iter().filter_map(Change::epoch).try_for_each(EpochChange::check)?;
         for (n, change) in changes.iter().enumerate() {
@@ -166,9 +170,17 @@ impl Change {
         if let Self::Notice { seconds } = self { Some(*seconds) } else { None }
     }
 
+    pub fn capacity(&self) -> Option<Capacity> {
+        if let Self::SetCapacity(capacity) = self { Some(*capacity) } else { None }
+    }
+
     fn statement_count(&self) -> usize {
         match self {
-            Self::AddMember { .. } | Self::DropMember { .. } | Self::SetQuota { .. } | Self::Notice { .. } => 1,
+            Self::AddMember { .. }
+            | Self::DropMember { .. }
+            | Self::SetQuota { .. }
+            | Self::SetCapacity(_)
+            | Self::Notice { .. } => 1,
             Self::Schema(change) => change.edits.len(),
             Self::Epoch(change) => change.added.len() + change.dropped.len() + usize::from(change.rules.is_some()),
         }
@@ -180,14 +192,16 @@ impl Change {
             Self::AddMember { member, .. } | Self::DropMember { member } | Self::SetQuota { member, .. } => {
                 Some((*member).into())
             }
-            Self::Schema(_) | Self::Epoch(_) | Self::Notice { .. } => None,
+            Self::Schema(_) | Self::Epoch(_) | Self::SetCapacity(_) | Self::Notice { .. } => None,
         }
     }
 
-    fn quota(&self) -> Option<Quota> {
+    pub fn quota(&self) -> Option<Quota> {
         match self {
             Self::AddMember { quota, .. } | Self::SetQuota { quota, .. } => Some(*quota),
-            Self::DropMember { .. } | Self::Schema(_) | Self::Epoch(_) | Self::Notice { .. } => None,
+            Self::DropMember { .. } | Self::Schema(_) | Self::Epoch(_) | Self::SetCapacity(_) | Self::Notice { .. } => {
+                None
+            }
         }
     }
 

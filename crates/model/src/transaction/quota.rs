@@ -12,6 +12,26 @@ pub struct Quota {
     pub bytes_per_day: u64,
 }
 
+/// The room that the least of a network's servers keeps for its members' writes, beyond the data that it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Capacity {
+    pub disk_bytes: u64,
+    pub memory_bytes: u64,
+}
+
+impl Capacity {
+    pub fn covers(self, needed: Self) -> bool {
+        needed.disk_bytes <= self.disk_bytes && needed.memory_bytes <= self.memory_bytes
+    }
+}
+
+impl std::fmt::Display for Capacity {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let [disk, memory] = [self.disk_bytes, self.memory_bytes].map(|bytes| bytes.div_ceil(1_000_000));
+        write!(f, "{disk} MB of disk and {memory} MB of memory")
+    }
+}
+
 impl Quota {
     /// The size of each of the two accounts that the founders do not set.
     pub const RESERVE: Self = Self { bytes: 4_000_000, bytes_per_day: 1_000_000 };

@@ -11,7 +11,7 @@ mod withholding;
 
 pub use fields::{Columns, Comparands, Constraint, Name, Sample};
 
-use crate::{Hash, Height, PublicKey, TransactionId, Type, Undefined, WriteKind, time};
+use crate::{Capacity, Hash, Height, PublicKey, TransactionId, Type, Undefined, WriteKind, time};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(
@@ -204,6 +204,11 @@ pub enum Reason {
 
     #[error("too much has been written since height {height} to check the transaction's reads; begin it again")]
     ReadsTooOld { height: Height } = 73,
+
+    #[error("the quotas would need {needed} on each server, and the capacity is {stated}; grant less, or SET CAPACITY")]
+    OverCapacity { needed: Capacity, stated: Capacity } = 80,
+    #[error("the capacity is set twice, or has changed since this was proposed; propose it again")]
+    CapacityHasChanged = 81,
 }
 
 impl Reason {

@@ -22,6 +22,14 @@ impl Mempool {
         queue.held_back = members;
     }
 
+    /// Returns the member of a pending `transaction` that this server will not propose.
+    pub fn held_back_member(&self, transaction: &SignedTransaction) -> Option<i64> {
+        let queue = self.0.lock();
+        let &(signer, arrival) = queue.places.get(&transaction.id())?;
+        let is_held = queue.held_back.contains(&signer.member) && !queue.lanes[&signer].governing.contains(&arrival);
+        is_held.then_some(signer.member)
+    }
+
     /// What the next block must leave out. One short transaction of each member's own key may pass, so that the member can
     /// still revoke a thief's key, and vote for other quotas.
     pub fn held_back(&self) -> Vec<TransactionId> {

@@ -110,9 +110,8 @@ impl<'a> Objects<'a> {
         };
         let hidden = catalogue.tables()[0].columns[..ColumnId::HIDDEN].iter().cloned();
         let columns = hidden.chain(plan.headings.iter().map(column)).collect();
-        let (primary_key, indexes, rules, unchecked_rules) = Default::default();
-        let (oid, shape) =
-            (self.next_oid(), Table { name: view.name.clone(), columns, primary_key, indexes, rules, unchecked_rules });
+        let oid = self.next_oid();
+        let shape = Table { columns, ..Table::new(&view.name) };
         self.views.push(View { oid, query: &view.query, shape, headings: plan.headings });
     }
 

@@ -141,7 +141,7 @@ impl Parties {
         require(*given == Network { checked: given.checked, ..agreed }, "its id")?;
         require(given.founding.time <= now().after(AHEAD_MAX), "its date, which is ahead of this machine's clock")?;
         let tries = self.build(dir, scratch, first_rows)?;
-        let part = "the members' keys, their quotas or the first rows (the default quotas of an earlier version were \
+        let part = "the members' keys, their quotas, the capacity or the first rows (the default quotas of an earlier version were \
                     `--quota 50000 --quota-per-day 1000`)";
         Ok(require(given.founding.tries == tries, part)?)
     }

@@ -1,7 +1,9 @@
-//! Warns at a start if one member's quota could fill this server, or a state sync could. `docs/quotas.md` explains the figures.
+//! Warns at a start if this server has less than the network's capacity, or one member's quota or a state sync could fill it.
+//! `docs/quotas.md` explains the figures.
 
 use std::path::Path;
-use troth_database::{Database, MemoryBudget, Quota, State, StoreError, most_memory_for};
+use troth_database::{Database, MemoryBudget, Quota, State, StoreError, capacity_needed, most_memory_for};
+use troth_model::Capacity;
 use troth_trie::DiskStore;
 
 use crate::folder::{DATA, STATE};
@@ -17,8 +19,8 @@ pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> 
         .members()?
         .into_iter()
         .filter_map(|member| Some(state.quota(member).transpose()?.map(|quota| (member, quota))));
-    let Some((member, quota)) = quotas.collect::<Result<Vec<_>, _>>()?.into_iter().max_by_key(|(_, quota)| quota.bytes)
-    else {
+    let quotas = quotas.collect::<Result<Vec<_>, _>>()?;
+    let Some(&(member, quota)) = quotas.iter().max_by_key(|(_, quota)| quota.bytes) else {
         tracing::warn!("this network was founded without storage quotas, so any member can fill this server");
         return Ok(());
     };
@@ -32,15 +34,22 @@ pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> 
             );
         }
     };
-    if let Ok(disk) = rustix::fs::statvfs(dir.join(STATE)) {
-        lack(
-            "free disk",
-            bytes.saturating_mul(Quota::DISK_BYTES_PER_BYTE),
-            disk.f_bavail.saturating_mul(disk.f_frsize),
-        );
-    }
+    let disk = rustix::fs::statvfs(dir.join(STATE));
+    let free_disk = disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+    lack("free disk", bytes.saturating_mul(Quota::DISK_BYTES_PER_BYTE), free_disk);
     let interiors_bytes = database.usage().fixed_bytes.saturating_add(most_memory_for(state.catalogue(), bytes));
     lack("memory", interiors_bytes.saturating_mul(MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE), limits.memory_bytes);
+
+    let used_memory = database.usage().fixed_bytes.saturating_mul(MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE);
+    let present = Capacity { disk_bytes: free_disk, memory_bytes: limits.memory_bytes.saturating_sub(used_memory) };
+    let needed = capacity_needed(state.catalogue(), quotas.iter().map(|(_, quota)| *quota));
+    // An index that is wider than those before it can make the quotas need more than was stated.
+    if let Some(stated) = state.capacity()?.filter(|stated| !present.covers(*stated) || !present.covers(needed)) {
+        tracing::warn!(
+            "this server has only {present} for the members' writes: the network's capacity is {stated}, and their quotas \
+             need {needed}; add room, or lower both by a proposal, as docs/quotas.md says"
+        );
+    }
     Ok(())
 }
 

@@ -115,7 +115,7 @@ impl IntoResponse for Refused {
             Refusal::BadSignature => Code::BadSignature,
             Refusal::Inadmissible(_) => Code::Inadmissible,
             Refusal::Unanswerable(_) => Code::Unanswerable,
-            Refusal::Busy | Refusal::NotTaken | Refusal::Overloaded { .. } => Code::Busy,
+            Refusal::Busy | Refusal::NotTaken | Refusal::Overloaded { .. } | Refusal::HeldBack { .. } => Code::Busy,
             Refusal::CatchingUp => Code::CatchingUp,
             Refusal::Behind(_) | Refusal::Lagging(_) => Code::Behind,
             Refusal::NoReading => Code::NoReading,

@@ -20,6 +20,12 @@ impl Binder<'_> {
         }
         let statement = match written {
             syntax::Governance::Propose { title, others, schema, span } => {
+                if !catalogue.rules().has_capacity && others.iter().any(|change| change.capacity().is_some()) {
+                    let mistake =
+                        span.mistake("this network cannot state a capacity", "that needs version 4 of the rules");
+                    // The network may have voted for them, and this kind makes a client fetch the newest catalogue.
+                    return Err(mistake.of(ErrorKind::UnknownTable));
+                }
                 let mut changes = others.clone();
                 let change = schema_change(schema, catalogue, self.zone, *span)?;
                 changes.extend((!change.edits.is_empty()).then_some(Change::Schema(change)));

@@ -9,7 +9,7 @@ use crate::{Dialect, grammar};
 
 /// The names of the columns of a view that is made of `query`.
 pub fn columns_of_view(binder: Binder, query: &str, catalogue: &Catalogue) -> Checked<Vec<String>> {
-    let select = parse(query)?;
+    let select = parse(Dialect::of_planner(catalogue.rules().dialect_of_views.into()), query)?;
     let plan = Binder { all_tables: catalogue.tables(), ..binder }.select(&select, catalogue)?;
     let names = Vec::from_iter(plan.headings.into_iter().map(|heading| heading.name));
     match names.iter().enumerate().find(|(n, name)| names[..*n].contains(name)) {
@@ -26,9 +26,9 @@ pub fn no_column_of_view(view: &View, Name { text, span }: &Name) -> Mistake {
     span.mistake(format!("there is no column `{text}`"), one_of(known)).of(ErrorKind::UnknownColumn)
 }
 
-pub fn parse(query: &str) -> Checked<Box<Select>> {
-    // A catalogue's text stays in the dialect of the rules that brought views.
-    match grammar::statement_in(Dialect::V2, query)? {
+/// Parses a view's query in the `dialect` that it was declared in.
+pub fn parse(dialect: Dialect, query: &str) -> Checked<Box<Select>> {
+    match grammar::statement_in(dialect, query)? {
         Statement::Select(select) => Ok(select),
         _ => Err(Span::default().mistake("this view is not a query", "ask its tables")),
     }

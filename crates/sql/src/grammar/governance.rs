@@ -3,7 +3,7 @@
 //! The changes stand between dollar quotes, so that psql and drivers pass over their semicolons. To those programs they are
 //! quoted text, and therefore they hold only literals, and no parameters.
 
-use troth_model::{Change, EpochChange, PublicKey, Quota};
+use troth_model::{Capacity, Change, EpochChange, PublicKey, Quota};
 use winnow::Parser;
 use winnow::combinator::{alt, opt, peek, preceded};
 
@@ -13,7 +13,7 @@ use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, scr
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
-const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, SET RULES, SET NOTICE, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX or DROP INDEX";
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, SET RULES, SET NOTICE, SET CAPACITY, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX or DROP INDEX";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
@@ -56,7 +56,7 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     Ok((others.into_iter().flatten().chain(epoch).collect(), schema))
 }
 
-/// Returns a change of a member or of the notice, or adds a statement to `schema` or to `epoch`.
+/// Returns a change of a member, the notice or the capacity, or adds a statement to `schema` or to `epoch`.
 fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochChange) -> Parsed<Option<Change>> {
     let verb = *next(input);
     let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
@@ -66,7 +66,7 @@ fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochCha
         ("revoke", alt(("update", "delete"))),
         ("create", alt(("table", "unique", "index", "type"))),
     ));
-    if let Some(change) = opt(alt((member, notice))).parse_next(input)? {
+    if let Some(change) = opt(alt((member, notice, capacity))).parse_next(input)? {
         Ok(Some(change))
     } else if opt(|input: &mut Input| servers_or_rules(input, epoch)).parse_next(input)?.is_some() {
         Ok(None)
@@ -102,6 +102,14 @@ fn notice(input: &mut Input) -> Parsed<Change> {
     let seconds = need(of_kind(Kind::Number).verify_map(|token| token.text.parse().ok()), FORM).parse_next(input)?;
     need("seconds", FORM).parse_next(input)?;
     Ok(Change::Notice { seconds })
+}
+
+fn capacity(input: &mut Input) -> Parsed<Change> {
+    const FORM: &str = "a capacity, as in SET CAPACITY DISK 200 GB MEMORY 32 GB";
+    ("set", "capacity", need("disk", FORM)).parse_next(input)?;
+    let disk_bytes = size(input)?;
+    need("memory", FORM).parse_next(input)?;
+    Ok(Change::SetCapacity(Capacity { disk_bytes, memory_bytes: size(input)? }))
 }
 
 fn servers_or_rules(input: &mut Input, epoch: &mut EpochChange) -> Parsed<()> {

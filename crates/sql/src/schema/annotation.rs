@@ -1,14 +1,29 @@
 //! CREATE VIEW and COMMENT ON.
 
-use troth_model::{Comment, TableId, View};
+use troth_model::{Binding, Comment, TableId, View};
 
 use super::{Schema, refuse_system_name, taken};
 use crate::bind::{self, find_column, find_table};
 use crate::error::{Checked, ErrorKind, Span};
-use crate::syntax::Name;
+use crate::syntax::{Definition, Name, Rule};
 
 impl Schema {
-    pub(super) fn create_view(&mut self, name: &Name, text: &str, query: Span) -> Checked<()> {
+    /// Applies what a `definition` in the schema file `text` does to views and comments. A proposal does nothing to those, so a
+    /// browser need not download this.
+    pub(super) fn annotate(&mut self, definition: &Definition, text: &str) -> Checked<()> {
+        match definition {
+            Definition::View { name, query } => self.create_view(name, text, *query),
+            Definition::Comment { relation, column, text } => self.comment(relation, column.as_ref(), text.as_deref()),
+            Definition::Alter(alter) if alter.constraints.iter().any(|one| matches!(one.rule, Rule::NewColumn(_))) => {
+                refuse_system_name(&alter.name)?;
+                self.hide_new_columns_from_views(find_table(&self.tables, &alter.name)?.0);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn create_view(&mut self, name: &Name, text: &str, query: Span) -> Checked<()> {
         self.require_annotations(name)?;
         refuse_system_name(name)?;
         if find_table(&self.tables, name).is_ok() || self.annotations.view(&name.text).is_some() {
@@ -18,21 +33,29 @@ impl Schema {
         let catalogue = self.clone().finish();
         let columns = bind::columns_of_view(self.binder(self.rules), query, &catalogue)
             .map_err(|mistake| mistake.shifted(start))?;
-        self.annotations.views.push(View::new(name.text.clone(), columns, query, self.rules.alphabet()));
+        let tables = (0..).map(TableId).zip(&self.tables).map(|(id, table)| (id, table, table.columns.len()));
+        let bind = || Binding::new(self.rules.dialect_of_views, query, tables, &self.annotations.views);
+        let binding = self.rules.has_permanent_ids.then(bind);
+        self.annotations.views.push(View::new(&name.text, columns, query, binding.as_ref()));
         Ok(())
     }
 
-    /// Call it before `table` gains a column. As in PostgreSQL, the views that exist keep their meaning.
-    pub(super) fn hide_new_columns_from_views(&mut self, id: TableId) {
+    /// Call it before `table` gains a column. As in PostgreSQL, the views that exist keep their meaning. A binding sees to that by itself.
+    fn hide_new_columns_from_views(&mut self, id: TableId) {
         let table = &self.tables[usize::from(id.0)];
         // A view that merely seems to name the table gets a note that it does not need.
         let name = table.name.to_lowercase().replace('"', "\"\"");
-        for view in self.annotations.views.iter_mut().filter(|view| view.query.to_lowercase().contains(&name)) {
+        for view in self
+            .annotations
+            .views
+            .iter_mut()
+            .filter(|view| view.binding().is_none() && view.query.to_lowercase().contains(&name))
+        {
             view.note_width(id, table.columns.len());
         }
     }
 
-    pub(super) fn comment(&mut self, relation: &Name, column: Option<&Name>, text: Option<&str>) -> Checked<()> {
+    fn comment(&mut self, relation: &Name, column: Option<&Name>, text: Option<&str>) -> Checked<()> {
         self.require_annotations(relation)?;
         match (self.annotations.view(&relation.text), column) {
             (Some(view), Some(column)) if !view.columns.contains(&column.text) => {

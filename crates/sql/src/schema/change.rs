@@ -61,8 +61,7 @@ pub fn schema_change(
         _ => false,
     };
     let (of_old_tables, others): (Vec<_>, Vec<_>) = written.definitions.iter().partition(is_of_old_table);
-    // A proposal's grammar has no views, which alone need the text.
-    others.into_iter().try_for_each(|definition| schema.define(definition, ""))?;
+    others.into_iter().try_for_each(|definition| schema.define(definition))?;
     let created = (0..).map(TableId).zip(&schema.tables).skip(old.len());
     edits.extend(created.map(|(id, table)| SchemaEdit::CreateTable { id, table: table.clone() }));
     for column in &written.added_columns {
@@ -75,7 +74,7 @@ pub fn schema_change(
             let mistake = retyped.span.mistake("the type of an existing column cannot change", "add a CHECK instead");
             return Err(mistake.of(ErrorKind::Unsupported));
         }
-        schema.define(definition, "")?;
+        schema.define(definition)?;
     }
     for (table, column) in &written.required_columns {
         find_table(old, table)?;

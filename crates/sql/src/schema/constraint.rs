@@ -22,9 +22,6 @@ impl Schema {
             }
             self.constrain(id, &mut table, constraint)?;
         }
-        if table.columns.len() > self.tables[usize::from(id.0)].columns.len() {
-            self.hide_new_columns_from_views(id);
-        }
         self.tables[usize::from(id.0)] = table;
         Ok(())
     }

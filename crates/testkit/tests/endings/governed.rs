@@ -3,8 +3,8 @@
 
 use crate::history::History;
 use troth_model::{
-    Announcement, Approval, Change, Ending, EpochChange, Governance, Hash, Height, Quota, Range, Reads, Reason, Rules,
-    SchemaChange, SchemaEdit, Statement, TableId, Timestamp, Transaction,
+    Announcement, Approval, Capacity, Change, Ending, EpochChange, Governance, Hash, Height, Quota, Range, Reads,
+    Reason, Rules, SchemaChange, SchemaEdit, Statement, TableId, Timestamp, Transaction,
 };
 use troth_testkit::TestChain;
 
@@ -40,6 +40,10 @@ impl History {
         history.sql("invalid_approval", &format!("APPROVE '{first}' SIGNED BY '{other}'"));
         let unapproved = history.propose("committed", raise()).unwrap();
         history.sql("too_few_approvals", &format!("ENACT '{unapproved}'"));
+
+        let capacity = |bytes| Change::SetCapacity(Capacity { disk_bytes: bytes, memory_bytes: bytes });
+        history.propose("over_capacity", vec![capacity(1)]);
+        history.propose("capacity_has_changed", vec![capacity(1), capacity(2)]);
 
         let most = history.approved((8..40).map(|member| Change::DropMember { member }).collect());
         history.sql("committed", &format!("ENACT '{most}'"));

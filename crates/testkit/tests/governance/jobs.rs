@@ -391,6 +391,7 @@ fn the_first_releases_tables_become_those_of_todays_schema_file() {
     let proposal = include_str!("../../../../examples/openhand/indexes-since-0.1.0.sql");
     network.pass(proposal.split("$$").nth(1).unwrap());
     network.finish_jobs();
+    network.adopt_the_newest_rules();
     for table in read(Rules::NEWEST, include_str!("../../../../examples/openhand/schema.sql")).tables() {
         assert_eq!(network.chain.catalogue().find(&table.name).unwrap().1, table);
     }

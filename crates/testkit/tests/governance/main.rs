@@ -1,6 +1,7 @@
 //! A network changes only by the agreement of over two thirds of its members.
 
 mod approvals;
+mod capacity;
 mod dropped_indexes;
 mod job_recovery;
 mod jobs;
@@ -9,6 +10,7 @@ mod known_issues;
 mod labels;
 mod members;
 mod notice;
+mod permanent_ids;
 mod replanning;
 mod revoked_votes;
 mod roles;

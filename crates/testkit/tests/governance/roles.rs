@@ -35,10 +35,14 @@ impl Network {
         ]
     }
 
-    fn adopt_the_newest_rules(&mut self) {
+    pub fn announce_the_newest_rules(&mut self) {
         for validator in self.chain.server_keys().to_vec() {
             self.announce(&validator, at("same.example")).unwrap();
         }
+    }
+
+    pub fn adopt_the_newest_rules(&mut self) {
+        self.announce_the_newest_rules();
         self.pass(&format!("SET RULES {}", Rules::NEWEST.version));
         self.chain.commit(&[]);
         assert_eq!(self.chain.state().rules(), Rules::NEWEST);

@@ -301,7 +301,7 @@ fn a_network_whose_schema_has_a_name_that_is_now_reserved_can_be_checked_joined_
     succeed(&site, &format!("cluster init net {AGREED} --schema quoted.sql"));
     run(&site, &(check(1, "net") + " --schema bare.sql")).expect_complaint(&["write \"begin\""]);
     let mut tables = Catalogue::decode(&site.network().catalogue).unwrap().tables().to_vec();
-    tables.retain(|table| !system::governance_tables().contains(table));
+    tables.truncate(1 + tables.iter().position(|table| table.name == system::quotas::NAME).unwrap());
     found_again(
         &site,
         Catalogue::with_rules(Rules::V1, tables),

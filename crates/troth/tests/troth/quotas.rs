@@ -51,7 +51,7 @@ fn default_quota(site: &Site) -> ([u64; 2], u64) {
 #[test]
 fn the_default_quota_suits_the_least_servers_memory_however_wide_the_indexes_are() {
     let wide = "CREATE TABLE t (id TEXT PRIMARY KEY, a TEXT, b TEXT, c TEXT); CREATE INDEX ON t (a, b, c);";
-    for (schema, megabytes) in [(&[][..], [1000, 10]), (&["--schema", "wide.sql"], [200, 2])] {
+    for (schema, megabytes) in [(&[][..], [100, 10]), (&["--schema", "wide.sql"], [50, 2])] {
         let mut site = Site::new();
         site.write("wide.sql", wide);
         site.up(&[&["--servers", "1"], schema].concat());
@@ -60,6 +60,32 @@ fn the_default_quota_suits_the_least_servers_memory_however_wide_the_indexes_are
         assert!(interiors * MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE <= MEMORY, "{interiors}");
         assert_eq!(quota, megabytes.map(|figure| figure * 1_000_000));
     }
+}
+
+#[test]
+fn all_default_quotas_together_fit_on_the_least_servers_disk() {
+    let bytes = Site::openhand(1).rows("SELECT sum(quota_bytes) FROM troth_quotas")[0][0].as_u64().unwrap();
+    assert!(bytes * Quota::DISK_BYTES_PER_BYTE <= 12_000_000_000, "the members may store {bytes} bytes at once");
+}
+
+#[test]
+fn a_genesis_states_a_capacity_that_its_quotas_fit_in() {
+    let figures = "SELECT disk_bytes / 1000000, memory_bytes / 1000000, \
+                   (SELECT max(quota_bytes) / 1000000 FROM troth_quotas) FROM troth_capacity";
+    assert_eq!(Site::openhand(1).rows(figures), json!([[24_000, 8000, 100]]));
+    assert_eq!(site("--server-disk 100000 --server-memory 32000").rows(figures), json!([[100_000, 32_000, 850]]));
+    let large = site("--quota 1000000");
+    assert_eq!(large.rows(figures)[0][0], 100_013_200);
+    assert!(large.read("net/server-0/log").contains("the network's capacity is 100013200 MB of disk"));
+
+    let small = ["cluster", "init", "new", "--server", "a,b,c,d", "--quota", "1000", "--server-memory", "4000"];
+    let refused = large.run(&small);
+    assert!(
+        refused.code != 0 && refused.stderr.contains("raise --server-disk and --server-memory"),
+        "{}",
+        refused.stderr
+    );
+    assert!(!large.path("new/network.json").exists());
 }
 
 /// Both the disk and a year of the default quota are scaled down alike.
@@ -115,6 +141,7 @@ fn a_member_whose_quota_exceeds_the_disk_leaves_room_for_the_others_and_can_stil
 
     let held = site.sql_with(&["--timeout", "3"], "INSERT INTO funds (id, charity) VALUES (801, 1)");
     assert_ne!(held.statuses(), ["committed"]);
+    assert!(held.stdout.contains("disk is nearly full, so it holds back the writes of member 1"), "{}", held.stdout);
     site.sql_with(&["--key", "net/keys/charity-2.key"], "INSERT INTO funds (id, charity) VALUES (802, 2)")
         .expect("committed");
     site.sql("PROPOSE 'Less' AS $$ ALTER MEMBER 1 QUOTA 1 MB PLUS 1 MB PER DAY $$").expect("committed");

@@ -72,15 +72,17 @@ impl PastCatalogue {
     }
 
     pub fn finish(self) -> Result<Catalogue, Error> {
+        let mut enacted = Vec::new();
         self.events.into_values().try_fold(self.first, |catalogue, event| match event {
             Event::Rules(version) if version == catalogue.rules().version => Ok(catalogue),
             Event::Rules(version) => {
                 let rules = Rules::of_version(version).map_err(troth_node::Error::from)?;
-                catalogue.evolve(rules, catalogue.tables().into()).map_err(|error| Error::Failed(error.to_string()))
+                catalogue.under_rules(rules, &enacted).map_err(|error| Error::Failed(error.to_string()))
             }
             Event::Enacted(change, notice) => {
-                let changed = change.map(|change| change.apply(&catalogue)).transpose();
+                let changed = change.as_ref().map(|change| change.apply(&catalogue)).transpose();
                 let catalogue = changed.map_err(StateBuilderError::from)?.unwrap_or(catalogue);
+                enacted.extend(change);
                 Ok(notice.and_then(|seconds| Notice::add_table(&catalogue, seconds)).unwrap_or(catalogue))
             }
             Event::Concluded(job) => Ok(job.conclude(&catalogue).map_err(StoreError::from)?),

@@ -156,7 +156,7 @@ impl<'a> Binder<'a> {
                 own_name = Some(name);
                 let common = if *is_qualified { None } else { self.common_table(name)? };
                 is_in_schema = common.is_none() && written.alias.is_none();
-                match (common, catalogue.annotations().view(&name.text)) {
+                match (common, catalogue.view_named_in(self.nesting().view, &name.text)) {
                     (Some(common), _) => common,
                     (None, Some(view)) => self.view(view, span).map_err(|mistake| mistake.moved_to(span))?,
                     (None, None) => return self.stored_table(written, name),
@@ -185,20 +185,25 @@ impl<'a> Binder<'a> {
     }
 
     fn stored_table(&mut self, written: &syntax::Source, name: &Name) -> Checked<Input> {
-        let (id, table) = find_table(self.nesting().catalogue.tables(), name)?;
+        let catalogue = self.nesting().catalogue;
+        let (id, table, names) = match self.nesting().view {
+            Some(view) => catalogue.table_named_in(view, &name.text).ok_or_else(|| {
+                name.span.mistake(format!("the view knows no table `{}`", name.text), "ask its tables")
+            })?,
+            None => {
+                let (id, table) = find_table(catalogue.tables(), name)?;
+                (id, table, Vec::from_iter(table.columns.iter().map(|column| column.name.clone())))
+            }
+        };
         let mut source = Source::new(id, table, self.see(&table.name, table).start);
         self.choose_versions(written, &mut source);
         let nesting = self.nesting();
-        nesting.mentions.note(name, matches!(written.time, Some(SystemTime::All)));
-        let width = nesting.view.map_or(usize::MAX, |view| nesting.catalogue.width_seen_by(view, id));
-        let columns = source.slots.clone().zip(&table.columns).take(width).enumerate().map(|(n, (slot, column))| {
-            let (formula, kind) = column_value(slot, &column.kind);
-            (
-                Heading { name: column.name.clone(), kind },
-                formula,
-                if n < ColumnId::HIDDEN { Reach::ByName } else { Reach::Full },
-            )
-        });
+        nesting.mentions.note(&table.name, name.span, matches!(written.time, Some(SystemTime::All)));
+        let columns =
+            source.slots.clone().zip(&table.columns).zip(names).enumerate().map(|(n, ((slot, column), name))| {
+                let (formula, kind) = column_value(slot, &column.kind);
+                (Heading { name, kind }, formula, if n < ColumnId::HIDDEN { Reach::ByName } else { Reach::Full })
+            });
         self.add_columns(written, Some(name), written.alias.is_none(), columns.collect())?;
         crate::bind::group::place_of(Source::new(id, table, 0), &mut self.nesting().sources);
         Ok(Origin::Table(source.into(), None).into())
@@ -231,14 +236,15 @@ impl<'a> Binder<'a> {
 
     /// Its query sees each table as it was when the view was declared.
     fn view(&mut self, view: &'a View, span: Span) -> Checked<Bound> {
-        let select = view::parse(&view.query)?;
+        let dialect = Dialect::of_planner(self.nesting().catalogue.dialect_of(view).into());
+        let select = view::parse(dialect, &view.query)?;
         self.charge(view.query.len() / 16, Span::default())?;
         let common_names = mem::take(&mut self.nesting().common_names);
         let own_mentions = Mentions::within(self.depth);
         let mentions = mem::replace(&mut self.nesting().mentions, own_mentions);
         let outer_view = self.nesting().view.replace(view);
         let was_frozen = mem::replace(&mut self.is_frozen, true);
-        let outer_alphabet = mem::replace(&mut self.alphabet, view.alphabet());
+        let outer_alphabet = mem::replace(&mut self.alphabet, dialect.alphabet());
         let mut bound = self.uncorrelated(&mut |this| this.query(&select))?;
         self.alphabet = outer_alphabet;
         self.is_frozen = was_frozen;

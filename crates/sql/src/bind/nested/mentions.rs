@@ -4,7 +4,6 @@
 //! its reader would take that for a proof that nothing has changed.
 
 use crate::error::{Checked, Span};
-use crate::syntax::Name;
 
 /// The stored tables that a statement or a view reads, also through subqueries, WITH and other views.
 #[derive(Default)]
@@ -32,8 +31,8 @@ impl Mentions {
         Self { outer_depth, ..Self::default() }
     }
 
-    pub fn note(&mut self, table: &Name, shows_all_versions: bool) {
-        self.undated.push(Mention { table: table.text.clone(), span: table.span, shows_all_versions });
+    pub fn note(&mut self, table: &str, span: Span, shows_all_versions: bool) {
+        self.undated.push(Mention { table: table.into(), span, shows_all_versions });
     }
 
     /// Marks the start of a part of the query.

@@ -1,14 +1,6 @@
 //! What a founding leaves one party able to do.
 
 use crate::harness::Site;
-use troth_model::Quota;
-
-#[test]
-#[should_panic(expected = "H2:")]
-fn all_default_quotas_together_fit_on_the_least_servers_disk() {
-    let bytes = Site::openhand(1).rows("SELECT sum(quota_bytes) FROM troth_quotas")[0][0].as_u64().unwrap();
-    assert!(bytes * Quota::DISK_BYTES_PER_BYTE <= 12_000_000_000, "H2: the members may store {bytes} bytes at once");
-}
 
 #[test]
 #[should_panic(expected = "H4:")]
