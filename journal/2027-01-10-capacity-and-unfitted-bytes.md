@@ -1,6 +1,6 @@
 ---
 area: governance
-summary: Quotas together must fit a stated capacity for a week, and bytes that a block does not run count against its leader and not their member
+summary: Quotas together must fit a stated capacity for a week, and an allowance for bytes that a block does not run was built and taken out again
 ---
 
 # The capacity, and who answers for bytes that did not fit
@@ -34,7 +34,7 @@ A held-back write stays in the mempool and is passed on, since other leaders may
 | Refund the bytes once the log has trimmed them | The member is still shut out for a day, and the leader can repeat it |
 | A fourth account of the member's | A faulty leader empties it. What follows is then the quota again, or an honest leader's junk |
 | Charge each transaction once | It needs a record for each, and later copies are free |
-| **An allowance for each leader and member, which voters keep** | Chosen |
+| **An allowance for each leader and member, which voters keep** | Built, and taken out after the review below |
 
 The earlier attempts failed since an honest leader cannot know whether a transaction will fit. It does not need to: it knows how many of a member's bytes it has under way, and keeps those within what it has left.
 So no member can have it blamed. A faulty leader uses up only its own allowance, which narrows no other leader. Voters allow three times as much and refill twice as fast, because a leader forgets its debts when it restarts.
@@ -44,3 +44,14 @@ I first spared only transactions that did not fit. But the leader can do the sam
 **The cost.** These bytes are now unpaid. One leader can keep about 68 MB of one member's in the log, and an honest one 30 MB (computed), beyond as many as it has included.
 Members who overrun their estimates can still make another's transactions not fit. That used to spend the victim's quota, and now uses up its allowance with each leader, after which it is slowed to 250 bytes a second for each.
 A leader that restarts three times within hours, each time with a whole allowance wasted, can be suspended.
+
+## An independent review
+
+**The allowance is out, and G25 stays open.** Its code is in the commit "Bind views and jobs to ids, and bound what quotas can take". These reasons come from reading it, and it never ran in a Byzantine simulation.
+
+- G25 takes a faulty validator, and costs a member one more copy of a waiting transaction in each faulty turn. The allowance gave a worse power to mere members. Once their overruns have wasted 8 MiB of a victim's bytes with a leader, that leader skips each transaction that is longer than half of the room left. One of 400 KB then waits 53 minutes (computed), however much quota its member has.
+- An honest leader could be suspended for restarting, which is the harm of [X1](bugs/2027-01-09-bug-X1-one-member-had-honest-leaders-suspended.md) again.
+- Up to 68 MB for each leader and member were in no quota and no capacity. With 40 members, that is 2.7 GB for one faulty leader.
+- Bytes under way counted against the allowance, so they narrowed an importer's lane although nothing had been wasted.
+
+A next attempt needs debts that are in the state, so that no restart forgets them, and a floor under each member's lane.

@@ -44,3 +44,13 @@ The first block of an epoch cannot fail, but bindings and system tables make the
 That is a new rejection in a block of rules 3. It is reached only after a quorum has announced rules 4, and a validator of 0.2.1 stops at that vote anyway.
 
 Pending jobs get their tables' ids in that first block too. Otherwise a job from before the vote would be the one thing that a rename could break.
+
+## An independent review
+
+These ran on four real validators, whose genesis Troth 0.2.1 had made with its default quotas, and which `cluster check` accepted.
+
+- **The new rejection.** The catalogue was 10 bytes short of 1 MiB, and one validator still ran 0.2.1. It did execute the `ENACT` differently, but nobody certified its header. It fetched a snapshot by itself, and went on under rules 3.
+  No two headers of one height can be certified, so this cannot fork. But if validators of 0.2.1 made a quorum, as after a rollback that they have not announced yet, they would commit a vote whose epoch cannot begin. Hence the advice in `docs/versions.md`.
+  Only a migration that cannot fail would end this, and bindings have no useful bound on their length.
+- **The migration.** Views over grown tables, quoted and Cyrillic names, a system table and `FOR SYSTEM_TIME ALL` answered the same before and after the vote, from old and new homes.
+  The validator of 0.2.1 stopped at the vote and caught up once updated. Another lost its data, and its state sync found the catalogue after the vote and a later column. With those two in the quorum, a job from before the vote ended.

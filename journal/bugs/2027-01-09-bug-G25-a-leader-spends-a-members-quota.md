@@ -1,5 +1,5 @@
 ---
-state: fixed
+state: open
 ---
 
 # G25: a Byzantine leader spends a member's quota
@@ -31,6 +31,6 @@ In a simulation, two members that overran their estimates had no honest leader s
 - A faulty leader gets round it by letting one of the victim's transactions run. So it spares only a member with one waiting write, which usually has about 200 bytes.
 - An honest leader puts an importer last, since that has done most work. Under back-pressure, one transaction that overruns fills the block, and the importer's bytes would then suspend that leader.
 
-## The fix
+## A third attempt
 
-Under rules 4 nobody pays, and [each leader has an allowance for each member](../2027-01-10-capacity-and-unfitted-bytes.md). The expected failure is now an ordinary test, and `ordering/unpaid.rs` tests the allowance.
+Nobody paid, and each leader had an allowance for each member. [A review took it out](../2027-01-10-capacity-and-unfitted-bytes.md#an-independent-review), since members could use up another's allowance, and restarts could have an honest leader suspended.

@@ -68,8 +68,6 @@ pub struct Rules {
     pub dialect_of_views: u8,
     /// Whether a network can state its servers' capacity, which the members' quotas together may not exceed.
     pub has_capacity: bool,
-    /// Whether a member pays for a transaction that a block holds without giving it a receipt. If not, voters bound such bytes.
-    pub charges_without_receipt: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -124,7 +122,6 @@ impl Rules {
         has_permanent_ids: false,
         dialect_of_views: 2,
         has_capacity: false,
-        charges_without_receipt: true,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -180,7 +177,6 @@ impl Rules {
         has_permanent_ids: true,
         dialect_of_views: 5,
         has_capacity: true,
-        charges_without_receipt: false,
         ..*Self::V3
     };
 

@@ -323,17 +323,6 @@ impl Mempool {
         turns.into_iter().take_while(fits).map(|(.., transaction)| transaction).collect()
     }
 
-    /// Adds up the bytes of those `transactions` that are pending, by their members.
-    pub fn bytes_by_member(&self, transactions: &[SignedTransaction]) -> BTreeMap<i64, usize> {
-        let (queue, mut bytes) = (self.0.lock(), BTreeMap::new());
-        for transaction in transactions {
-            if let Some((signer, _)) = queue.places.get(&transaction.id()) {
-                *bytes.entry(signer.member).or_default() += transaction.bytes().len();
-            }
-        }
-        bytes
-    }
-
     /// Takes out the transactions of a final block, and keeps them out.
     pub fn note_final(&self, height: Height, transactions: &[SignedTransaction]) {
         let queue = &mut *self.0.lock();

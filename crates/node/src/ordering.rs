@@ -9,7 +9,6 @@ mod block_shares;
 mod restart_call;
 mod suspensions;
 mod terms;
-mod unpaid;
 pub(crate) mod validity;
 mod watermark;
 
@@ -38,7 +37,7 @@ use std::{
     time::Duration,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use troth_database::{Allowance, Executed, GRACE_BLOCKS, InVain};
+use troth_database::{Allowance, Executed, GRACE_BLOCKS};
 use troth_model::{Announcement, Hash, Height, SignedTransaction, Signer, Timestamp, Transaction, TransactionId};
 
 use crate::{
@@ -47,7 +46,6 @@ use crate::{
     mempool::{Mempool, SCREENING_BLOCKS_MAX},
 };
 use suspensions::Suspensions;
-use unpaid::{Observed, UnpaidBytes};
 
 /// A leader whose log is further behind proposes no transactions, since it cannot tell which are in the chain already.
 const UNDELIVERED_BLOCKS_MAX: u64 = 16;
@@ -106,7 +104,6 @@ struct Shared {
     back_pressure: BackPressure,
     shares: Mutex<BlockShares>,
     suspensions: Mutex<Suspensions>,
-    unpaid: Mutex<UnpaidBytes>,
     throttles: Mutex<BTreeMap<Signer, Throttle>>,
     /// The height up to which the transactions of final blocks have left `pending`.
     delivered: AtomicU64,
@@ -147,7 +144,6 @@ impl Orderer {
             back_pressure,
             shares,
             suspensions: Mutex::default(),
-            unpaid: Mutex::default(),
             throttles: Mutex::default(),
             delivered: saved.0.into(),
             executed: saved.0.into(),
@@ -211,10 +207,6 @@ impl Orderer {
             Some(throttle) if throttle.applies_in(slot.round.view().get()) => lane_bytes_max.min(Throttle::LANE_BYTES),
             _ => lane_bytes_max,
         };
-        let room = self.0.unpaid.lock().room(parent.head().height.next());
-        // A member has two lanes: its own key's, and its staff's.
-        let lane_bytes =
-            |signer: &Signer| lane_bytes(signer).min(room.get(&signer.member).map_or(usize::MAX, |room| room / 2));
         let (block_bytes, windows) = (self.0.block_bytes, shares.windows());
         let choose =
             |excluded| self.0.mempool.candidates(block_bytes, lane_bytes, windows, &allowance, excluded, estimate);
@@ -228,7 +220,6 @@ impl Orderer {
         });
         if !transactions.is_empty() {
             self.0.must_execute.fetch_max(parent.last_filled_for_child()[1].0, Ordering::Relaxed);
-            self.note_proposed(parent.head().height.next(), &transactions);
         }
         let head = Head {
             epoch: parent.head().epoch,
@@ -246,13 +237,6 @@ impl Orderer {
         let block = parent.child(head, transactions, slot.leader);
         self.0.terms.hear(block.inner());
         block
-    }
-
-    fn note_proposed(&self, height: Height, transactions: &[SignedTransaction]) {
-        if !self.0.terms.rules.charges_without_receipt {
-            let bytes = self.0.mempool.bytes_by_member(transactions);
-            self.0.unpaid.lock().note_proposed(height, &bytes);
-        }
     }
 
     /// Call it once the epoch's last block has been executed.
@@ -327,20 +311,16 @@ impl Orderer {
     /// Learns what members' transactions cost, and whether the block's leader has ordered junk.
     pub fn observe(&self, block: &Block, executed: &Executed) {
         let Head { leader, time, height, .. } = *block.head();
-        self.judge_leader(block, &executed.included_bytes, &executed.in_vain);
+        let mut suspensions = self.0.suspensions.lock();
+        let is_empty = block.transactions().is_empty();
+        let junk_bytes = if is_empty { 0 } else { suspensions.blame(leader, height, &executed.in_vain) };
+        suspensions.observe(leader, time, junk_bytes);
+        drop(suspensions);
         self.0.back_pressure.observe(height, leader, time, &executed.work);
         let mut shares = self.0.shares.lock();
         shares.note_back_pressure(self.0.back_pressure.is_on());
         shares.observe_bytes(&executed.work, &executed.included_bytes, &executed.in_vain.unfitted_bytes);
         shares.observe(&executed.work, &executed.least_work);
-    }
-
-    fn judge_leader(&self, block: &Block, included: &BTreeMap<i64, usize>, in_vain: &InVain) {
-        let Head { leader, time, height, .. } = *block.head();
-        let mut suspensions = self.0.suspensions.lock();
-        let junk_bytes = if block.transactions().is_empty() { 0 } else { suspensions.blame(leader, height, in_vain) };
-        let observed = Observed { height, time, leader, included, unpaid: &in_vain.unpaid_bytes };
-        suspensions.observe(leader, time, junk_bytes + self.0.unpaid.lock().observe(self.0.server, observed));
     }
 
     /// Call it once the mempool is rid of what the block has made inadmissible.

@@ -39,21 +39,12 @@ fn padding(test_chain: &mut TestChain, key: &SecretKey) -> SignedTransaction {
         .sign(key, vec![Statement::Insert { table: TableId(0), rows: vec![vec![Value::Bytes(vec![0; 400_000])]] }])
 }
 
-/// Whether a block that is not kept would have one padding that is no junk. Otherwise that must be junk.
-fn is_excused(test_chain: &TestChain, block: &[SignedTransaction], allowance: &Allowance) -> bool {
+/// The junk in a block that is not kept, and what member 1 would have used after it.
+fn try_block(test_chain: &TestChain, block: &[SignedTransaction], allowance: &Allowance) -> (usize, u64) {
     let time = test_chain.header().time.after(TestChain::BLOCK_INTERVAL);
     let executed =
         test_chain.database.propose(test_chain.state(), test_chain.header(), time, block, allowance).unwrap();
-    let is_paid = executed.state.used_quota(1).unwrap() > used(test_chain) + 400_000;
-    let is_unpaid = executed.in_vain.unpaid_bytes.get(&1).is_some_and(|bytes| *bytes > 400_000);
-    if executed.in_vain.junk_bytes > 0 {
-        assert!(executed.in_vain.junk_bytes > 400_000 && !is_unpaid);
-        assert_eq!(executed.state.used_quota(1), Ok(used(test_chain)));
-        return false;
-    }
-    let charges = test_chain.state().rules().charges_without_receipt;
-    assert_eq!((is_paid, is_unpaid), (charges, !charges));
-    true
+    (executed.in_vain.junk_bytes, executed.state.used_quota(1).unwrap())
 }
 
 /// The founders' servers have room for 32 MB of this member's rows. Its quota is less by one update, since a write that
@@ -160,42 +151,37 @@ fn a_thief_runs_out_of_receipts_too_and_can_still_be_revoked() {
 }
 
 #[test]
-fn what_an_honest_leader_may_order_in_vain_is_no_junk_and_costs_its_member_only_under_older_rules() {
-    [Rules::V3, Rules::NEWEST].into_iter().for_each(order_in_vain);
-}
-
-fn order_in_vain(rules: &'static Rules) {
-    let mut schema = troth_sql::Schema::with_rules(rules);
-    schema.read(SCHEMA).unwrap();
-    let (catalogue, store) = (schema.finish().with_quotas(), std::sync::Arc::new(troth_trie::MemoryStore::default()));
-    let mut test_chain = TestChain::found(catalogue, store, &std::env::temp_dir(), 64 << 20, |genesis| {
-        genesis.add_quotas(|_| Quota { bytes: 3_000_000, bytes_per_day: 1 })
-    })
-    .unwrap();
+fn a_member_pays_for_what_an_honest_leader_may_order_in_vain_and_the_leader_for_the_rest() {
+    let mut test_chain = network(3_000_000, 1);
     let (thief, own) = (hire(&mut test_chain, 99), TestChain::key(1));
+    let is_paid =
+        |test_chain: &TestChain, block: &[_], allowance: &Allowance| match try_block(test_chain, block, allowance) {
+            (0, after) => after > used(test_chain) + 400_000,
+            (junk, after) => (assert!(junk > 400_000 && after == used(test_chain)), false).1,
+        };
 
     // It did not fit, since the one before it cost more than it seemed to.
     let insert = test_chain.sign(&own, test_chain.statements("INSERT INTO notes VALUES (1, '')"));
     let tight = Allowance { member: troth_database::work::least(Rules::NEWEST, &insert) + 1, ..Allowance::WHOLE };
     let block = [insert, padding(&mut test_chain, &thief)];
-    assert!(is_excused(&test_chain, &block, &tight));
+    assert!(is_paid(&test_chain, &block, &tight));
 
     // Its key was revoked.
     assert!(commits(&mut test_chain, 1, vec![Statement::Revoke { key: thief.public() }]));
     test_chain.idle(GRACE_BLOCKS - 1);
     let block = [padding(&mut test_chain, &thief)];
-    assert!(is_excused(&test_chain, &block, &Allowance::WHOLE));
+    assert!(is_paid(&test_chain, &block, &Allowance::WHOLE));
     test_chain.idle(1);
-    assert!(!is_excused(&test_chain, &block, &Allowance::WHOLE));
+    assert!(!is_paid(&test_chain, &block, &Allowance::WHOLE));
 
     // Its member has no room left.
     let block = Vec::from_iter((0..18).map(|_| padding(&mut test_chain, &own)));
     assert_eq!(test_chain.commit(&block), []);
     test_chain.idle(GRACE_BLOCKS - 1);
     let block = [padding(&mut test_chain, &own)];
-    assert!(is_excused(&test_chain, &block, &Allowance::WHOLE));
+    assert!(is_paid(&test_chain, &block, &Allowance::WHOLE));
     test_chain.commit(&block);
-    assert!(!is_excused(&test_chain, &block, &Allowance::WHOLE));
+    assert!(!is_paid(&test_chain, &block, &Allowance::WHOLE));
 }
 
 #[test]

@@ -1,11 +1,8 @@
-//! Which of a block's transactions only a faulty leader would have ordered, and who pays for the rest.
+//! Which of a block's transactions only a faulty leader would have ordered. Its members pay for the rest.
 //!
 //! A member must not be able to make an honest leader look faulty. So three kinds of transaction that get no receipt are not
 //! junk: one that did not fit because others cost more than they seemed to, one whose key was revoked while it may have
 //! waited in the leader's mempool, and one whose member or key ran out of quota, or whose key expired, meanwhile.
-//!
-//! Under rules 1 to 3 their members pay for those, so a faulty leader can spend a quota by ordering them again. Later rules charge
-//! nobody, and voters allow each leader only so many such bytes of each member.
 //!
 //! The rules make nobody pay for what is left out because a key went from one role to another, or because a proposal lowered a
 //! quota. So junk comes with the height of the last such change, and voters excuse a leader that could not know of it.
@@ -35,8 +32,6 @@ pub struct InVain {
     pub invalidated_at: Option<Height>,
     /// By member, those that did not fit and are not junk.
     pub unfitted_bytes: BTreeMap<i64, usize>,
-    /// By member, all that are not junk, if the rules charge no member for them.
-    pub unpaid_bytes: BTreeMap<i64, usize>,
 }
 
 pub(super) fn charge(
@@ -71,9 +66,6 @@ pub(super) fn charge(
         };
         match debtor.filter(|_| seen.insert(candidate.id())) {
             Some(signer) if ledger.pay_in_vain(signer, candidate)? => {
-                if !parent.rules().charges_without_receipt {
-                    *in_vain.unpaid_bytes.entry(signer.member).or_default() += candidate.bytes().len();
-                }
                 if why == Inadmissible::BlockFull {
                     *in_vain.unfitted_bytes.entry(signer.member).or_default() += candidate.bytes().len();
                 }

@@ -265,8 +265,8 @@ impl<'a> Ledger<'a> {
         Ok(())
     }
 
-    /// For a transaction that gets no receipt, but stays in the block log. Says whether any account can have let the
-    /// transaction into a mempool. If the rules charge for it, that account pays, so that its debt keeps the next ones out.
+    /// For a transaction that gets no receipt, but stays in the block log. Says whether any account has paid. It must be one
+    /// that can have let the transaction into a mempool, so that its debt keeps the next ones out.
     pub fn pay_in_vain(&mut self, signer: Signer, transaction: &SignedTransaction) -> Result<bool, StoreError> {
         let (height, key) = (self.parent.height().next(), transaction.signer());
         let is_barred = self.bar(signer, key, self.time)?.is_some();
@@ -279,10 +279,9 @@ impl<'a> Ledger<'a> {
             true => Some(Account::Rejections),
             false => accounts.first(signer, transaction, had_room).filter(|_| was_usable),
         };
-        if let Some(account) = account.filter(|_| self.parent.rules().charges_without_receipt) {
-            self.pay(signer, key, account, transaction.bytes().len() as u64)?;
-        }
-        Ok(account.is_some())
+        account.map_or(Ok(false), |account| {
+            self.pay(signer, key, account, transaction.bytes().len() as u64).map(|()| true)
+        })
     }
 
     /// Whether a barred key may have been usable within the grace, so that an honest leader can still order what it signed.

@@ -373,23 +373,3 @@ fn the_executor_knows_when_the_log_waits_for_a_save() {
         });
     }
 }
-
-#[test]
-fn a_leader_takes_no_more_of_a_member_than_it_may_waste_and_is_suspended_for_far_more() {
-    let mut leader = Fixture::new();
-    let waste = |leader: &Fixture, bytes| {
-        let in_vain = InVain { unpaid_bytes: [(0, bytes)].into(), ..InVain::default() };
-        leader.orderer.judge_leader(leader.branch[0].inner(), &BTreeMap::new(), &in_vain);
-    };
-    let pending = some::<3>();
-    // That leaves the member's own key room for two, and then for one more beside those that are under way.
-    waste(&leader, (8 << 20) - 4 * pending[0].bytes().len());
-    assert_eq!(leader.lead(&pending), pending[..2]);
-    assert_eq!(leader.lead(&some::<5>()).len(), 1);
-
-    let filled = leader.branch[1].clone();
-    waste(&leader, 16 << 20);
-    assert!(leader.orderer.is_welcome(filled.inner()));
-    waste(&leader, 1 << 20);
-    assert!(!leader.orderer.is_welcome(filled.inner()));
-}

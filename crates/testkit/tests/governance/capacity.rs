@@ -1,8 +1,8 @@
-//! The members' quotas must fit in the servers' capacity, and only their own writes may spend them.
+//! The members' quotas must fit in the servers' capacity.
 
 use super::{COMMITTED, Network, add, catalogue, code, key};
 use std::sync::Arc;
-use troth_database::{Allowance, capacity_needed, work};
+use troth_database::capacity_needed;
 use troth_model::{Capacity, Change, Governance, Quota, Rules, Statement};
 use troth_testkit::TestChain;
 use troth_trie::MemoryStore;
@@ -102,19 +102,4 @@ fn a_running_network_states_its_capacity_once_it_has_voted_for_the_rules() {
     }
     network.pass("SET CAPACITY DISK 20 GB MEMORY 5 GB");
     assert_eq!(network.try_to_propose(&quota(1, 9000, 1)), "over_capacity");
-}
-
-#[test]
-fn a_leader_cannot_make_a_member_pay_for_a_transaction_that_it_gives_no_work() {
-    for (rules, is_paid) in [(Rules::V3, true), (Rules::NEWEST, false)] {
-        let mut network = Network::under(rules);
-        let block =
-            [1, 2].map(|member| network.sign(member, &format!("INSERT INTO notes VALUES ({member}, {member})")));
-        let allowance = Allowance { block: work::least(rules, &block[0]) + 1, ..Allowance::WHOLE };
-        let (state, header) = (network.chain.state(), network.chain.header());
-        let executed = network.chain.database.propose(state, header, header.time, &block, &allowance).unwrap();
-        assert_eq!(executed.left_out.len(), 1);
-        assert_eq!(executed.in_vain.unfitted_bytes, [(2, block[1].bytes().len())].into());
-        assert_eq!(executed.state.used_quota(2) != Ok(0), is_paid);
-    }
 }

@@ -106,7 +106,7 @@ fn a_member_is_dropped_just_after_that() {
     }
 }
 
-/// Before rules 4, the first transaction uses up the share of the expired key, and nobody pays for the others.
+/// The first transaction uses up the share of the expired key, and nobody pays for the others.
 #[test]
 fn no_mempool_holds_what_the_expiry_of_its_key_would_turn_into_junk() {
     for rules in [Rules::V2, Rules::NEWEST] {
@@ -121,11 +121,7 @@ fn no_mempool_holds_what_the_expiry_of_its_key_would_turn_into_junk() {
 
         let block = [(); 3].map(|()| network.admissible(&staff, padding()));
         let in_vain = network.try_block(&block, &Allowance::WHOLE).in_vain;
-        if rules.charges_without_receipt {
-            assert!(in_vain.junk_bytes > 800_000 && in_vain.invalidated_at.is_none());
-        } else {
-            assert!(in_vain.junk_bytes == 0 && in_vain.unpaid_bytes[&1] > 1_200_000);
-        }
+        assert!(in_vain.junk_bytes > 800_000 && in_vain.invalidated_at.is_none());
         let is_held = |one: &_| network.chain.state().may_hold(&Standings::default(), one, now).unwrap().is_ok();
         assert!(!block.iter().any(is_held));
         assert!(is_held(&Transaction { expiry: now, ..block[0].transaction() }.sign(network.chain.network.id, &staff)));

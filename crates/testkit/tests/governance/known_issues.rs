@@ -1,6 +1,20 @@
 //! Open bugs of `docs/known-issues.md`. Each test asserts what should hold, and is expected to fail with its bug's id.
 
 use super::{COMMITTED, Network, code};
+use troth_database::{Allowance, work};
+use troth_model::Rules;
+
+#[test]
+#[should_panic(expected = "G25:")]
+fn a_leader_cannot_make_a_member_pay_for_a_transaction_that_it_gives_no_work() {
+    let mut network = Network::new();
+    let block = [1, 2].map(|member| network.sign(member, &format!("INSERT INTO notes VALUES ({member}, {member})")));
+    let allowance = Allowance { block: work::least(Rules::NEWEST, &block[0]) + 1, ..Allowance::WHOLE };
+    let (state, header) = (network.chain.state(), network.chain.header());
+    let executed = network.chain.database.propose(state, header, header.time, &block, &allowance).unwrap();
+    assert_eq!(executed.left_out.len(), 1);
+    assert_eq!(executed.state.used_quota(2), Ok(0), "G25: the member has paid, and has no receipt");
+}
 
 #[test]
 #[should_panic(expected = "G57:")]

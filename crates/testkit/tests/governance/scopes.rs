@@ -1,7 +1,7 @@
 //! Staff keys with privileges, an expiry and a share of the quota.
 
 use std::{sync::Arc, time::Duration};
-use troth_database::{Allowance, Inadmissible};
+use troth_database::Inadmissible;
 use troth_model::{Datum, KeyScope, Quota, Rules, SecretKey, SignedTransaction, Statement, Timestamp};
 use troth_testkit::TestChain;
 
@@ -10,11 +10,7 @@ const ANA: u8 = 101;
 const QUOTA: Quota = Quota { bytes: 10_000_000, bytes_per_day: 1_000_000 };
 
 fn with_ana(scope: &str) -> TestChain {
-    with_ana_under(Rules::NEWEST, scope)
-}
-
-fn with_ana_under(rules: &'static Rules, scope: &str) -> TestChain {
-    let mut schema = troth_sql::Schema::with_rules(rules);
+    let mut schema = troth_sql::Schema::new();
     schema.read("CREATE TABLE a (id BIGINT PRIMARY KEY, s TEXT); CREATE TABLE b (id BIGINT PRIMARY KEY)").unwrap();
     let (catalogue, store) =
         (schema.finish().with_quotas_and_governance(), Arc::new(troth_trie::MemoryStore::default()));
@@ -105,28 +101,16 @@ fn a_key_cannot_use_more_than_its_share_even_by_being_rejected() {
 }
 
 #[test]
-fn a_barred_keys_transaction_is_no_junk_only_while_an_honest_leader_may_order_it() {
-    [Rules::V3, Rules::NEWEST].into_iter().for_each(order_for_a_barred_key);
-}
-
-fn order_for_a_barred_key(rules: &'static Rules) {
+fn the_member_pays_for_a_barred_key_only_while_an_honest_leader_may_order_it() {
     let end = TestChain::FOUNDED.0 / 1000 + 600;
-    let chain = &mut with_ana_under(rules, "VALID UNTIL '2000-01-01'");
-    // What the member pays for it, or what counts against the leader's allowance.
+    let chain = &mut with_ana("VALID UNTIL '2000-01-01'");
     let cost_of_one = |chain: &mut TestChain| {
         let (before, transaction) = (chain.state().used_quota(MEMBER.into()).unwrap(), sign_large(chain));
-        let (block, time) = ([transaction], chain.header().time.after(TestChain::BLOCK_INTERVAL));
-        let executed = chain.database.propose(chain.state(), chain.header(), time, &block, &Allowance::WHOLE).unwrap();
-        let unpaid = executed.in_vain.unpaid_bytes.values().sum::<usize>() as u64;
-        chain.commit(&block);
-        let paid = chain.state().used_quota(MEMBER.into()).unwrap().saturating_sub(before);
-        assert_eq!(if rules.charges_without_receipt { unpaid } else { paid }, 0);
-        paid + unpaid
+        chain.commit(&[transaction]);
+        chain.state().used_quota(MEMBER.into()).unwrap().saturating_sub(before)
     };
     let outlast_grace = |chain: &mut TestChain| (0..130).for_each(|_| drop(chain.commit(&[])));
-    let before = chain.state().used_quota(MEMBER.into()).unwrap();
-    (0..12).for_each(|_| _ = cost_of_one(chain));
-    assert!(chain.state().used_quota(MEMBER.into()).unwrap() <= before, "only the account for rejections pays");
+    (0..12).for_each(|_| assert_eq!(cost_of_one(chain), 0));
     expect(chain, MEMBER, &alter(&format!("VALID UNTIL {end}")), "committed");
     outlast_grace(chain);
     chain.commit_at(Timestamp(1000 * end), &[]);
