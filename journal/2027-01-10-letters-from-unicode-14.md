@@ -25,7 +25,7 @@ I had guessed that `~*` folds both sides. In PostgreSQL a letter stands for its 
 A letter can have up to four spellings, of different lengths: `k` has the kelvin sign. The list is capped at 72.
 
 **What keeps its meaning.** The old tags of functions and of the unique index stay ASCII, and new tags need rules 4. `lower` and `upper` were one rule in ASCII, but not in Unicode, so the new index records which it is.
-A view founded under rules 4 begins with a comment that says so. Saved answers go by their planner, which is now 5. An index on `lower(name)` was always in the order of `name`, so no query could trust it wrongly.
+A view goes by the dialect in [its binding](2027-01-10-permanent-ids-and-bound-views.md). Saved answers go by their planner, which is now 5. An index on `lower(name)` was always in the order of `name`, so no query could trust it wrongly.
 
 **Prices.** Those of the new functions are estimates from the number of look-ups, at 16 steps for a byte. They were not timed.
 

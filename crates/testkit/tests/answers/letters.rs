@@ -60,8 +60,7 @@ fn views_and_constraints_keep_the_alphabet_of_the_rules_that_they_were_declared_
         ALTER TABLE funds ADD CHECK (name NOT ILIKE 'Ø%')"
     );
     let old = catalogue(Rules::V3, &declared);
-    let upgraded = Catalogue::with_rules(Rules::V4, old.tables()[..=old.find("funds").unwrap().0.0.into()].to_vec());
-    for catalogue in [upgraded.with_annotations(old.annotations().clone()), old] {
+    for catalogue in [old.under_rules(Rules::V4, &[]).unwrap(), old] {
         let mut chain = TestChain::with_catalogue(catalogue);
         commit(&mut chain, 0, ROWS);
         expect(&mut chain, "SELECT *, lower(b) FROM v", &format!("{IN_ASCII} écoles"));
