@@ -203,7 +203,7 @@ impl TrustAnchor {
     /// The hash of the header that ended the epoch before the newest, or the network's id. Unlike the epoch's number, it tells
     /// two chains of proofs apart.
     pub fn epoch_start(&self) -> Hash {
-        self.proofs.last().map_or(self.id, |proof| proof.header.hash())
+        self.proofs.last().map_or(self.id(), |proof| proof.header.hash())
     }
 
     /// That of the newest epoch.

@@ -3,7 +3,7 @@
 //! An approval is stored with the key that gave it, and counts only while that key is a member's own. So replacing a stolen
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
-use super::{Failure, Signer, capacity, epochs, jobs, keys, members, notices, tables::Tables, votes};
+use super::{Failure, Signer, capacity, jobs, keys, members, notices, servers, tables::Tables, votes};
 use crate::{State, price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
 use troth_model::{

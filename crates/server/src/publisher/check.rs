@@ -60,7 +60,7 @@ impl Checker {
 
     /// Returns today's `network.json`. If the network gives notice, it also returns the epoch's start and the lease on that.
     pub async fn check(&mut self, file: &Network) -> Result<(Network, Option<(Hash, Lease)>), Error> {
-        let network = Network { checked: None, ..updated_network(file, false).await? };
+        let network = Network { checked: None, ..updated_network(file, false, None).await? };
         let servers = Servers::new(&network)?;
         let trust = servers.signature_cache().trust();
         let start = Lease::beginning_now();
