@@ -1,5 +1,5 @@
 ---
-state: fixed
+state: limit
 ---
 
 # H3 and A13: a validator took the ids of another member's inserts

@@ -1,5 +1,5 @@
 ---
-state: fixed
+state: limit
 ---
 
 # H4: the founder held every key

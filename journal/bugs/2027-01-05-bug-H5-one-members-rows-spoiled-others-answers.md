@@ -1,5 +1,5 @@
 ---
-state: fixed
+state: limit
 ---
 
 # H5: one member's rows spoiled others' answers and writes

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: limit
 ---
 
 # K8: after a quorum's clocks were fast, the chain waited for their date

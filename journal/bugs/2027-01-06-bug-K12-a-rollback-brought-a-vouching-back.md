@@ -1,5 +1,5 @@
 ---
-state: fixed
+state: limit
 ---
 
 # K12: a rolled-back disk brought a used vouching back, and the chain forked

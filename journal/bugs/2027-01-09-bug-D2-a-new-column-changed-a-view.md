@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: limit
 ---
 
 # D2: a new column changed a view

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: limit
 ---
 
 # E8: a write committed after its `--expire`

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: limit
 ---
 
 # G19: the proxy ignored `search_path`

@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: limit
 ---
 
 # G22: outside Linux, other users could write with the proxy's key

@@ -1,5 +1,5 @@
 ---
-state: open
+state: limit
 ---
 
 # G3: an operator's word can be wrong

@@ -1,5 +1,5 @@
 ---
-state: open
+state: limit
 ---
 
 # G56: any page of the app's origin can sign with its staff key

@@ -1,5 +1,5 @@
 ---
-state: open
+state: limit
 ---
 
 # G57: an altered client commits over a conflict

@@ -1,5 +1,5 @@
 ---
-state: open
+state: limit
 ---
 
 # G59: a bug in execution would stop the chain

@@ -1,5 +1,5 @@
 ---
-state: open
+state: limit
 ---
 
 # H3, H5: without safeguards, a member takes others' ids and inflates their answers

@@ -1,5 +1,5 @@
 ---
-state: open
+state: limit
 ---
 
 # H4: the founder of a trial network holds every key

@@ -1,5 +1,5 @@
 ---
-state: open
+state: limit
 ---
 
 # K12: a machine that goes back together with its memory votes twice

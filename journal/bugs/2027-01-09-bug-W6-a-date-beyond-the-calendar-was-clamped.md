@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: limit
 ---
 
 # W6: a date beyond the calendar was clamped and stored
