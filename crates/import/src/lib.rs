@@ -1,8 +1,8 @@
 //! `troth import`, whose manual is docs/importing.md.
 //!
-//! It reads the whole file ([`source`]), compares it with the table ([`reconcile`]), asks what only the user can know
-//! ([`questions`]), decides which lines go together and in what order ([`plan`]), and only then sends them ([`sender`]).
-//! A [`Record`] in the client's home lets a later run go on where this one stopped.
+//! It reads the whole file (`source`), compares it with the table (`reconcile`), asks what only the user can know
+//! (`questions`), decides which lines go together and in what order (`plan`), and only then sends them (`sender`).
+//! A `Record` in the client's home lets a later run go on where this one stopped.
 
 mod closings;
 mod compare;

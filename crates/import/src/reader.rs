@@ -1,6 +1,6 @@
 //! A CSV file or a workbook as the rows of one table, for `troth import` and `--load`. Its manual is docs/importing.md.
 //!
-//! [`input`] turns the bytes into records and finds the header. A [`Layout`] binds the header to the table, by name or
+//! `input` turns the bytes into records and finds the header. A `Layout` binds the header to the table, by name or
 //! by a [`Mapping`], and then makes a row of each record.
 
 #[cfg(test)]

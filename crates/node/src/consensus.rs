@@ -50,13 +50,14 @@ use troth_model::{Malformed, SecretKey};
 use troth_trie::StoreError;
 
 use crate::{
-    Clearance, Context, Engine, Epoch, Epochs, Error, Limits, Machine, PeerKey, Service, Timing, VoteRecord,
+    Clearance, Context, Engine, Epoch, Epochs, Error, Limits, Machine, PeerKey, Timing, VoteRecord,
     block::{Block, Chain},
     clock_check::ClockCheck,
     ordering::Orderer,
     routes::Routes,
     runtime::{Dilation, WallClock},
     settings::millis,
+    veto_context::VetoContext,
 };
 use application::Application;
 use double_sign::{
@@ -200,13 +201,13 @@ impl ConsensusContext {
         runtime: &Context<impl Engine, impl Machine>,
         log: &Log,
         orderer: Orderer,
-        service: &Service,
+        veto_context: VetoContext,
         blocker: impl Blocker<PublicKey = PeerKey>,
         [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
             4],
     ) -> Result<[Handle<()>; 3], Error> {
-        let (vote_tracker, status) = (self.vote_tracker.clone(), service.status.clone());
-        let veto = VetoKeeper::open(runtime.child("veto"), self.partition("veto"), &self.epoch, service.clone()).await;
+        let (vote_tracker, status) = (self.vote_tracker.clone(), veto_context.status.clone());
+        let veto = VetoKeeper::open(runtime.child("veto"), self.partition("veto"), &self.epoch, veto_context).await;
         let journal = runtime.child("journal").behind(log.wal());
         vote_tracker.read_journal(&journal, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
         let is_second_history = runtime.allows_second_history() && self.has_clearance;

@@ -52,6 +52,7 @@ pub mod states;
 pub mod status;
 pub mod timekeeper;
 pub mod veto;
+pub mod veto_context;
 
 pub use anchor::Anchor;
 pub use block::{Boundary, Head, write_transactions};

@@ -352,7 +352,7 @@ impl EpochRun {
         let voting = [Channel::Votes, Channel::Certificates, Channel::MissingCertificates, Channel::Rejoin]
             .map(|channel| channels.take(channel));
         let [simplex, rejoin, noting] =
-            consensus_context.vote(&runtime, &log, orderer.clone(), &service, blocker, voting).await?;
+            consensus_context.vote(&runtime, &log, orderer.clone(), service.veto_context(), blocker, voting).await?;
 
         let (saving, savable, checkpointer) = execution::checkpointer(
             database.clone(),

@@ -12,7 +12,8 @@ use crate::{
     mempool::Mempool,
     states::proof_cache::ProofCache,
     timekeeper::{Readings, StampRequest},
-    veto::{Evidence, Reached, SharedVeto},
+    veto::SharedVeto,
+    veto_context::VetoContext,
 };
 
 /// How many transactions may wait for gossip to take them.
@@ -47,15 +48,8 @@ impl Service {
         (Self { states, intake, status, readings, feed, veto }, Inbox { news, wishes, failures })
     }
 
-    /// How far a validator's execution has come.
-    pub fn reached(&self) -> Reached {
-        let time = self.states.executed().map(|executed| executed.0.time).unwrap_or_default();
-        Reached { view: self.status.executed_view(), time }
-    }
-
-    /// Takes what a witness shows. It may have to check a certificate.
-    pub fn show_evidence(&self, evidence: Evidence) {
-        self.veto.show(evidence, self.reached());
+    pub fn veto_context(&self) -> VetoContext {
+        VetoContext { states: self.states.clone(), status: self.status.clone(), veto: self.veto.clone() }
     }
 
     /// Answers clients from this certified state from now on, and wakes those whose writes it settles.

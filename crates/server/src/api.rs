@@ -79,6 +79,7 @@ pub use crate::transport::validators::Validators;
 pub use forwarding::Forwarder;
 pub use in_process::InProcess;
 pub use peers::serve_gossip_alone;
+pub use witnesses::WitnessReply;
 
 /// A server that has had no new header for longer is cut off from its peers, or else the chain has stopped.
 const STALL_MAX: Duration = Duration::from_secs(5);

@@ -110,3 +110,15 @@ fn a_file_that_cannot_be_opened_spares_no_other() {
     });
     assert_eq!((tried, outcome.is_err()), (4, true));
 }
+
+/// A disk that fails is not one that is empty.
+pub fn exists(path: &Path) -> Result<bool, Error> {
+    match path.try_exists() {
+        Err(cause) if cause.kind() == io::ErrorKind::NotADirectory => Ok(false),
+        found => found.map_err(cannot("look for", path)),
+    }
+}
+
+pub fn sync(path: &Path) -> Result<(), Error> {
+    fs::File::open(path).and_then(|file| file.sync_all()).map_err(cannot("sync", path))
+}

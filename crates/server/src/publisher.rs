@@ -1,6 +1,6 @@
 //! A *publisher* cross-checks once for all clients. It keeps a dated `network.json`, and signs [`Attestation`]s for servers.
 //!
-//! A [check](check) that succeeds gives it a lease: the time for which, by the network's notice, the committee cannot retire.
+//! A [check] that succeeds gives it a lease: the time for which, by the network's notice, the committee cannot retire.
 //! It signs only while that lasts. `docs/guarantees.md` says whom this stops, and `docs/deploying.md` how to run one.
 
 mod check;

@@ -6,7 +6,6 @@
 
 mod header_file;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use std::{convert::Infallible, fmt, fs, path::Path, pin::pin, sync::Arc, time::Duration};
 use tokio::{
@@ -18,7 +17,8 @@ use troth_model::{Network, wire};
 use troth_node::{Service, history::FinalBlock, veto::Evidence};
 
 use crate::{
-    Error, folder::cannot, lifecycle::supervisor::until_stopped, membership::roster::Roster, vote_record::Claim,
+    Error, api::WitnessReply, folder::cannot, lifecycle::supervisor::until_stopped, membership::roster::Roster,
+    vote_record::Claim,
 };
 use header_file::HeaderFile;
 
@@ -34,15 +34,6 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(5);
 const REFRESH_EVERY: Duration = Duration::from_secs(30);
 const REFRESH_PAUSE_MIN: Duration = Duration::from_secs(1);
 const LOG_EVERY: Duration = Duration::from_secs(15);
-
-/// The reply of `/v1/witness`. Only the header in it is proven.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct WitnessReply {
-    /// The epoch whose certificates the server can check, if it is a validator.
-    pub epoch: Option<u64>,
-    pub is_vetoed: bool,
-    pub newest: Option<Evidence>,
-}
 
 pub struct Witness {
     roster: Roster,

@@ -138,7 +138,7 @@ pub fn storm_of_rollbacks(seed: u64, servers: usize, rule: RestartRule) -> (Coun
     run_with_rollbacks(seed, servers, Losses::Rollbacks(rule))
 }
 
-/// The same, but beside [witnesses], and now and then a quorum's disks go back, or all.
+/// The same, but beside witnesses, and now and then a quorum's disks go back, or all.
 pub fn storm_beside_witnesses(seed: u64, servers: usize, veto: Veto) -> (Counts, Hash) {
     run_with_rollbacks(seed, servers, Losses::WitnessedRollbacks(veto))
 }

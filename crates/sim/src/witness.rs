@@ -32,7 +32,7 @@ impl Witness {
         let ended = service.veto.epoch().filter(|&epoch| epoch < newest.header.epoch);
         let end = ended.and_then(|epoch| simulation.wires.shared.epoch(epoch + 1).proof().cloned());
         let end = end.map(|proof| Evidence { header: proof.header, certificate: proof.certificate, mirror: None });
-        service.show_evidence(end.unwrap_or_else(|| newest.clone()));
+        service.veto_context().show_evidence(end.unwrap_or_else(|| newest.clone()));
     }
 
     /// Shows a server an old header, or one that was never certified. It keeps back all genuine ones above `hidden_above`.
@@ -50,6 +50,6 @@ impl Witness {
                 certificate[..id.len()].copy_from_slice(&id);
             }
         }
-        service.show_evidence(evidence);
+        service.veto_context().show_evidence(evidence);
     }
 }

@@ -28,7 +28,7 @@ pub struct Visits {
     pub think_ms: u64,
     /// How long a visitor keeps its connection after its last answer.
     pub linger_ms: u64,
-    /// Whether the crowd is [the impatient one](super::impatient), in place of real visitors.
+    /// Whether the crowd is the impatient one, in place of real visitors.
     #[serde(default)]
     pub impatient: bool,
     /// Whether each visitor knows of no publisher, and so cross-checks.

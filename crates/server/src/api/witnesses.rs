@@ -1,6 +1,7 @@
 //! Where witnesses show their newest header, and learn of a later one.
 
 use axum::{Extension, body::Body, extract::State};
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::{sync::Arc, time::Duration};
 use troth_model::{Malformed, wire};
 use troth_node::veto::Evidence;
@@ -10,7 +11,15 @@ use super::{
     openapi::{BINARY, Binary},
     read,
 };
-use crate::witness::WitnessReply;
+
+/// The reply of `/v1/witness`. Only the header in it is proven.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct WitnessReply {
+    /// The epoch whose certificates the server can check, if it is a validator.
+    pub epoch: Option<u64>,
+    pub is_vetoed: bool,
+    pub newest: Option<Evidence>,
+}
 
 /// A validator that has had a new header within this time is in a running chain, which no witness can stop.
 const RUNNING: Duration = Duration::from_secs(2);
@@ -35,11 +44,12 @@ pub async fn witness(
 ) -> Result<Vec<u8>, Refused> {
     let (body, service) = (read(body, Evidence::BYTES_MAX).await?, &api.service);
     let is_running = service.states.newest().is_ok_and(|newest| newest.published.elapsed() < RUNNING);
-    if let Some(evidence) = decode(&body)?.filter(|shown| !is_running && service.veto.is_news(shown, service.reached()))
+    if let Some(evidence) =
+        decode(&body)?.filter(|shown| !is_running && service.veto.is_news(shown, service.veto_context().reached()))
     {
         let service = service.clone();
         let check = move || {
-            service.show_evidence(evidence);
+            service.veto_context().show_evidence(evidence);
             Ok(())
         };
         api.worker_pools.run_costly(&admission.caller, check).await?;

@@ -30,6 +30,7 @@ pub use queries::ask_until_proven;
 pub use rebuild::{Rebuilt, rebuild_from_backup};
 pub use repair::wait_until_released;
 
+pub(crate) use crate::folder::{exists, sync};
 use futures::future::Either;
 use std::{
     convert::Infallible,
@@ -425,18 +426,6 @@ async fn complain(trouble: Option<&Error>, least: Height) -> Infallible {
              help. If the validators were restored from different backups, restore the newest on all. Delete nothing, and see docs/halts.md"
         );
     }
-}
-
-/// A disk that fails is not one that is empty.
-pub fn exists(path: &Path) -> Result<bool, Error> {
-    match path.try_exists() {
-        Err(cause) if cause.kind() == io::ErrorKind::NotADirectory => Ok(false),
-        found => found.map_err(cannot("look for", path)),
-    }
-}
-
-pub fn sync(path: &Path) -> Result<(), Error> {
-    fs::File::open(path).and_then(|file| file.sync_all()).map_err(cannot("sync", path))
 }
 
 pub fn remove(path: &Path) -> Result<(), Error> {

@@ -14,8 +14,7 @@ use troth_node::Server;
 
 use crate::{
     Error,
-    folder::{RESTART, cannot},
-    recovery::state_sync::{exists, sync},
+    folder::{RESTART, cannot, exists, sync},
 };
 
 pub(super) fn make(dir: &Path) -> Result<(), Error> {

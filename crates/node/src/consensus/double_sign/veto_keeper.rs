@@ -8,9 +8,10 @@ use troth_model::wire;
 
 use super::{both_copies, rejoin_check::RejoinCheck};
 use crate::{
-    Epoch, Runtime, Service, now,
+    Epoch, Runtime, now,
     runtime::elapsed,
     veto::{Evidence, Objection, Reached, Situation, Verdict, Veto, VetoRecord},
+    veto_context::VetoContext,
 };
 
 /// A shorter veto is part of an ordinary start, in which a witness was quicker than the peers.
@@ -25,7 +26,7 @@ pub struct VetoKeeper<R> {
     runtime: R,
     /// Its files exist only once there has been something to save.
     partition: String,
-    service: Service,
+    context: VetoContext,
     began: SystemTime,
     saved: VetoRecord,
     vetoed_since: Option<SystemTime>,
@@ -35,12 +36,12 @@ pub struct VetoKeeper<R> {
 
 impl<R: Runtime> VetoKeeper<R> {
     /// Begins to take evidence for `epoch`, first of all what an earlier start has saved.
-    pub async fn open(runtime: R, partition: String, epoch: &Epoch, service: Service) -> Self {
+    pub async fn open(runtime: R, partition: String, epoch: &Epoch, context: VetoContext) -> Self {
         let veto = Veto::new(epoch.number(), epoch.committee().faults(), now(&runtime));
-        service.veto.begin_epoch(veto, epoch.validators());
-        service.status.note_vetoed_at(None);
+        context.veto.begin_epoch(veto, epoch.validators());
+        context.status.note_vetoed_at(None);
         let (began, saved) = (runtime.current(), VetoRecord::default());
-        let mut keeper = Self { runtime, partition, service, began, saved, vetoed_since: None, log_at: None };
+        let mut keeper = Self { runtime, partition, context, began, saved, vetoed_since: None, log_at: None };
         if keeper.runtime.scan(&keeper.partition).await.is_ok() {
             keeper.recall().await;
         }
@@ -60,8 +61,8 @@ impl<R: Runtime> VetoKeeper<R> {
             }
         }
         let VetoRecord { evidence, restarted_at } = self.saved.clone();
-        restarted_at.into_iter().for_each(|at| self.service.veto.with(|veto| veto.note_restart(at)));
-        evidence.into_iter().for_each(|evidence| self.service.show_evidence(evidence));
+        restarted_at.into_iter().for_each(|at| self.context.veto.with(|veto| veto.note_restart(at)));
+        evidence.into_iter().for_each(|evidence| self.context.show_evidence(evidence));
     }
 
     async fn file(&self) -> Result<Metadata<R, U64, Vec<u8>>, metadata::Error> {
@@ -72,18 +73,18 @@ impl<R: Runtime> VetoKeeper<R> {
 
     /// What a peer that has just started must be told, if anything.
     pub fn record_for_peers(&self) -> Option<VetoRecord> {
-        let record = self.service.veto.with(|veto| veto.record(self.service.reached()));
+        let record = self.context.veto.with(|veto| veto.record(self.context.reached()));
         Some(record).filter(|record| *record != VetoRecord::default())
     }
 
     pub fn hear(&self, peer: Participant, VetoRecord { evidence, restarted_at }: VetoRecord) {
-        restarted_at.into_iter().for_each(|at| self.service.veto.with(|veto| veto.hear_of_restart(peer.get(), at)));
-        evidence.into_iter().for_each(|evidence| self.service.show_evidence(evidence));
+        restarted_at.into_iter().for_each(|at| self.context.veto.with(|veto| veto.hear_of_restart(peer.get(), at)));
+        evidence.into_iter().for_each(|evidence| self.context.show_evidence(evidence));
     }
 
     /// Whether the veto lets the validator vote. Call it regularly until the engine starts.
     pub async fn allows(&mut self, check: &mut RejoinCheck) -> bool {
-        let executed = self.service.reached();
+        let executed = self.context.reached();
         let situation = Situation {
             reached: Reached { view: executed.view.max(check.final_view()), ..executed },
             is_suspect: check.is_suspect(),
@@ -91,7 +92,7 @@ impl<R: Runtime> VetoKeeper<R> {
             trusted_peers: check.trusted_peers(),
             listened: elapsed(&self.runtime, self.began),
         };
-        let verdict = self.service.veto.with(|veto| veto.verdict(situation));
+        let verdict = self.context.veto.with(|veto| veto.verdict(situation));
         let objection = if let Verdict::Vetoed(objection) = &verdict { Some(&**objection) } else { None };
         if objection.is_some() {
             self.vetoed_since.get_or_insert(self.runtime.current());
@@ -106,17 +107,17 @@ impl<R: Runtime> VetoKeeper<R> {
     /// Gives up all blocks that the validator lacks, as it begins a second history.
     pub async fn note_restart(&mut self) {
         if let Some(Objection { evidence, .. }) =
-            self.service.veto.with(|veto| veto.objection(self.service.reached()).cloned())
+            self.context.veto.with(|veto| veto.objection(self.context.reached()).cloned())
         {
             tracing::warn!("the second history gives up block {}, which a witness has shown", evidence.header.height);
         }
-        self.service.veto.with(|veto| veto.note_restart(now(&self.runtime)));
+        self.context.veto.with(|veto| veto.note_restart(now(&self.runtime)));
         self.save(None).await;
     }
 
     /// Evidence that has been saved stays so, since the peer that has answered it may be gone at the next start.
     async fn save(&mut self, evidence: Option<Evidence>) {
-        let restarted_at = self.service.veto.with(|veto| veto.record(self.service.reached()).restarted_at);
+        let restarted_at = self.context.veto.with(|veto| veto.record(self.context.reached()).restarted_at);
         let record = VetoRecord { evidence: evidence.or_else(|| self.saved.evidence.clone()), restarted_at };
         if record != self.saved {
             let values = [(KEY, wire::encode(&record))].into();
@@ -128,7 +129,7 @@ impl<R: Runtime> VetoKeeper<R> {
     }
 
     fn report(&mut self, objection: Option<&Objection>) {
-        let (now, status) = (self.runtime.current(), &self.service.status);
+        let (now, status) = (self.runtime.current(), &self.context.status);
         let Some(objection) = objection else {
             self.log_at = None;
             // A veto also goes unreported while too few peers answer, but then it has not ended.
@@ -146,7 +147,7 @@ impl<R: Runtime> VetoKeeper<R> {
     }
 
     fn explain(&self, Objection { evidence: Evidence { header, mirror, .. }, signers }: &Objection) -> String {
-        let own = self.service.states.executed().map(|executed| executed.0.height).unwrap_or_default();
+        let own = self.context.states.executed().map(|executed| executed.0.height).unwrap_or_default();
         let mirror = match mirror {
             Some(name) => format!("The mirror that calls itself {name:?} says that it has them too"),
             None => "Any mirror that has reached that block has them too".into(),
