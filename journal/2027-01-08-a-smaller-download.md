@@ -49,3 +49,8 @@ Node 20 leaves wasm for each `memory.copy`. A build that used it for every move 
 ## What is left
 
 With the settings applied to every crate, the whole download is 268,955 bytes, so the target is still 19 KB away. `wasm-opt` and the order of functions might give half of that. A second module for writes and `EXPLAIN`, which a donor does not need, was not tried.
+
+## Later: rules 4
+
+Named histories, publishers' attestations and views that are bound to ids took the first download from 252,626 to 259,535 bytes, and its ceiling from 254,000 to 260,000. The target of 250,000 stands.
+`wasm-opt` of Binaryen 134 was tried on the first part again. At best (`-O2 -ocimfs 0`) it saved 1,641 of 240,104 bytes (*measured*), so it stays out. Ordering the functions by likeness is the next thing to try.

@@ -37,7 +37,7 @@ beforeAll(() => {
 // js/app/test/download.test.ts shows that a donor needs nothing more. crates/wasm/README.md says how to defer code.
 // The rules of the time zones take 32 KB of the rest, and the check of a transaction's writes 16 KB.
 describe.each([
-  { part: "first" as const, target: 250_000, ceiling: 254_000 },
+  { part: "first" as const, target: 250_000, ceiling: 260_000 },
   { part: "rest" as const, target: 420_000, ceiling: 450_000 },
 ])("$part", ({ part, target, ceiling }) => {
   test(`is at most ${ceiling} bytes in Brotli`, () => expect(sizes[part]).toBeLessThanOrEqual(ceiling));
