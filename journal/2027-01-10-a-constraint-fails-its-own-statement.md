@@ -60,3 +60,12 @@ A transaction of 1,000 single inserts took 11.4 s before its commit, against 0.2
 **Held.** Duplicates and lost parents that another commit caused gave 40001, also in subqueries, unions and cursors. Updates of keys and rollbacks to savepoints were right. The move of the row rules changed only their types of error.
 A server that lags can still cause a false 23503 for a parent that another client has just written, as it can give a query an old answer. Only a network of one server was tried, where none of 30 tries did.
 Six clients ran checked transactions with savepoints for 50 s on seven servers, with two liars, two kills and a pause. All 1,113 committed, each broken constraint gave its code, and no row was lost or added. That was before the fix above.
+
+## Foreseeing the keys of parents (WC1)
+
+The check used to pass over a foreign key as soon as its parent table had a pending value in the key. It now works out the keys that those rows would get at the transaction's height.
+An id is the greatest that the column has held, plus the number of the row's insert. A time is the header's date, or that date plus a transaction's longest life, so that a `DATE` is right across midnight. A UUID cannot be named.
+The greatest id is asked only when a value has no other holder, and is not reported as read, so nothing aborts for it.
+
+Guarding the foreseen ids, as the review proposed, would have covered only `RETURNING id`. Refusing the later query would have stopped every mapper that inserts a parent and a child.
+The check still passes over a parent table after an `UPDATE` that sets its key from a value that is yet to be generated, and over the children of a `DELETE` whose condition names such a value.

@@ -8,21 +8,22 @@
 //! reported as read, so a check cannot make its transaction abort. Validators check everything again at the commit.
 //!
 //! A check fails only for what is sure to be wrong at that height. So it passes over whatever depends on a value that
-//! validators have yet to generate. It passes over the rules over sums too, since those need hold only at the commit.
+//! validators have yet to generate, except that it [foresees](pending) the keys of parents. It passes over the rules over sums too, since those need hold only at the commit.
 
 mod effects;
 mod keys;
+mod pending;
 mod rehearsal;
 mod row_checks;
 
 use std::sync::{Arc, OnceLock};
 
 use troth_model::{
-    Catalogue, Condition, Datum, Hash, PublicKey, Range, Reason, RuleKind, Signer, Statement, TableId, Timestamp,
-    Value, Versions, row, system, wire,
+    Catalogue, ColumnId, Condition, Datum, Hash, PublicKey, Range, Reason, RuleKind, Signer, Statement, TableId,
+    Timestamp, Value, Versions, row, system, wire,
 };
 
-use crate::write_plan::{Row, as_rows, whole_rows};
+use crate::write_plan::{Row, as_rows, greatest_id, whole_rows};
 use crate::{Plan, pushdown};
 pub use effects::Effects;
 use rehearsal::Rehearsal;
@@ -65,6 +66,8 @@ pub struct WriteCheck {
     relevant: Vec<Fetch>,
     /// Committed rows.
     found: Vec<(TableId, Row)>,
+    /// The greatest id that each of these columns has held. It is `None` while that is being asked.
+    greatest_ids: Vec<(TableId, ColumnId, Option<i64>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,8 +94,18 @@ impl Writer {
 impl WriteCheck {
     /// Without a `writer`, `OWNED BY` is left to validators.
     pub fn new(statements: Vec<Statement>, earlier: Effects, writer: Option<Writer>) -> Self {
-        let (pending, relevant, found) = Default::default();
-        Self { statements, effects: earlier, writer, catalogue: None, round: Round::NotBegun, pending, relevant, found }
+        let (catalogue, pending, relevant, found, greatest_ids) = Default::default();
+        Self {
+            statements,
+            effects: earlier,
+            writer,
+            catalogue,
+            round: Round::NotBegun,
+            pending,
+            relevant,
+            found,
+            greatest_ids,
+        }
     }
 
     /// The query to ask next, or `None` if the statements have passed.
@@ -102,6 +115,7 @@ impl WriteCheck {
     pub fn next(&mut self, catalogue: &Catalogue, now: Option<Timestamp>) -> Result<Option<Plan>, Violation> {
         if self.round != Round::Passed && self.catalogue.replace(catalogue.hash()) != Some(catalogue.hash()) {
             (self.pending, self.relevant, self.found, self.round) = (vec![], vec![], vec![], Round::NotBegun);
+            self.greatest_ids.clear();
         }
         while self.pending.is_empty() {
             match self.round {
@@ -109,6 +123,12 @@ impl WriteCheck {
                 Round::ReplacedRows => self.want_keys(catalogue),
                 Round::Keys => {
                     let mut rehearsal = Rehearsal::of(self, catalogue, now);
+                    if let Some((table, column)) = rehearsal.needs_greatest_id {
+                        let plan = greatest_id(table, rehearsal.table(table), column);
+                        self.greatest_ids.retain(|(.., greatest)| greatest.is_some());
+                        self.greatest_ids.push((table, column, None));
+                        return Ok(Some(plan));
+                    }
                     match (rehearsal.violation.take(), now) {
                         (Some(violation), Some(_)) => return Err(violation),
                         (violation, None) if violation.is_some() || rehearsal.needs_time => {
@@ -128,6 +148,11 @@ impl WriteCheck {
 
     /// Takes the answer to the last query.
     pub fn accept(&mut self, rows: Vec<Vec<Datum>>) {
+        if let Some((.., greatest @ None)) = self.greatest_ids.last_mut() {
+            let found = as_rows(rows).into_iter().flatten().next();
+            *greatest = Some(if let Some(Value::Int(id)) = found { id.max(0) } else { 0 });
+            return;
+        }
         let Some(Fetch { table, .. }) = self.pending.pop() else { return };
         for row in as_rows(rows) {
             if table != system::keys::TABLE {

@@ -24,6 +24,7 @@ use troth_model::{
 use crate::{Command, ErrorKind, Formula, Heading, Kind, Plan, Provenance, Source, SqlError, ValueError};
 
 pub(crate) use conflict::{Assignment, DoUpdate, Holders, OnConflict};
+pub(crate) use identity::greatest_id;
 
 /// The hidden columns, and then the declared ones.
 pub(crate) type Row = Vec<Value>;

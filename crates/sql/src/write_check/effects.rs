@@ -23,6 +23,8 @@ pub struct Step {
     /// The columns in which those rows have values that validators have yet to generate. It is [`Self::UNFORESEEN`] if the
     /// rows themselves depend on such values.
     pub unknown: Columns,
+    /// The columns that it sets, if it is an UPDATE whose rows cannot be foreseen.
+    pub sets_unforeseen: Columns,
     /// Committed rows of other tables that its check has fetched. Later writes often refer to the same ones.
     pub parents: Vec<(TableId, Row)>,
 }

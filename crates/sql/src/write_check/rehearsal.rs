@@ -12,6 +12,7 @@ use troth_model::{
 
 use super::effects::{Columns, Step, has};
 use super::keys::Key;
+use super::pending::{self, Lack};
 use super::{Fetch, Violation, WriteCheck, can_be_asked, row_checks, target};
 use crate::write_plan::{Holders, Row, with_hidden};
 
@@ -35,8 +36,10 @@ pub struct Rehearsal<'a> {
     pub steps: Vec<Step>,
     /// The first that it has met.
     pub violation: Option<Violation>,
-    /// Whether a CHECK has asked for the block's time.
+    /// Whether a CHECK or a foreign key has asked for the block's time.
     pub needs_time: bool,
+    /// A column whose next ids a foreign key may refer to.
+    pub needs_greatest_id: Option<(TableId, ColumnId)>,
 }
 
 impl<'a> Rehearsal<'a> {
@@ -56,6 +59,7 @@ impl<'a> Rehearsal<'a> {
             steps,
             violation,
             needs_time,
+            needs_greatest_id: None,
         };
         check.statements.iter().for_each(|statement| rehearsal.run(statement));
         rehearsal
@@ -77,7 +81,7 @@ impl<'a> Rehearsal<'a> {
     fn run(&mut self, statement: &Statement) {
         let Some((id, condition)) = target(statement) else { return };
         let (removed, added, parents) = Default::default();
-        let mut step = Step { table: id, removed, added, unknown: Step::UNFORESEEN, parents };
+        let mut step = Step { table: id, removed, added, unknown: Step::UNFORESEEN, sets_unforeseen: 0, parents };
         if let Some(table) = self.catalogue.table(id).map(Table::as_enforced) {
             self.range = None;
             match row_checks::is_allowed(&table, statement) {
@@ -113,6 +117,7 @@ impl<'a> Rehearsal<'a> {
                 || values().any(|(column, value)| value.mentions(ColumnId::NOW) && !is_stamped(column))
                 || !can_be_asked(id, condition, self.catalogue)
             {
+                step.sets_unforeseen = values().fold(0, |set, (column, _)| set | 1 << (column.0 % Columns::BITS as u8));
                 return Ok(());
             }
             for (key, row) in self.live_rows(id) {
@@ -187,22 +192,46 @@ impl<'a> Rehearsal<'a> {
         let RuleKind::References { columns, parent, parent_columns } = &rule.kind else { return };
         let own = Key::new(step.table, columns);
         let number = self.number(Key::new(*parent, parent_columns));
-        // The parent may be a row whose key is yet to be generated.
-        let unknown = *self.load(*parent);
-        let is_uncertain = parent_columns.iter().any(|&column| has(unknown, column));
-        for (n, (_, row)) in step.added.iter().enumerate().filter(|_| !is_uncertain) {
+        let mut foreseen = None;
+        for (n, (_, row)) in step.added.iter().enumerate() {
             let Some(value) = own.value(table, row) else { continue };
             let is_unchanged = old.get(n).is_some_and(|old| own.value(table, old).as_ref() == Some(&value));
             if !is_unchanged && self.holders_of(number, &value) == 0 {
+                self.wanted.insert((2 * number, value.clone()), None);
+                let foreseen = foreseen.get_or_insert_with(|| self.pending_keys(number, step));
+                if foreseen.as_ref().is_none_or(|values| values.contains_key(&(0, value.clone()))) {
+                    continue;
+                }
                 let reason = Reason::MissingParent {
                     rule: Constraint::new(table, &rule.name),
                     parent: Name::new(&self.table(*parent).name),
                     key: Shown::new(table, columns, &row::cells(row)),
                 };
                 self.note(reason, Some((number, &value)));
-                self.wanted.insert((2 * number, value), None);
             }
         }
+    }
+
+    /// The values of a key that are yet to be generated, up to the `present` step. It is `None` if they could be any.
+    fn pending_keys(&mut self, number: usize, present: &Step) -> Option<Holders> {
+        let key = self.keys[number].clone();
+        let unknown = *self.load(key.table);
+        let is_among = |columns: Columns| key.columns.iter().any(|&column| has(columns, column));
+        if !is_among(unknown) {
+            return Some(Holders::new());
+        }
+        let steps = self.check.effects.0.iter().map(|step| &**step).chain(&self.steps).chain([present]);
+        let steps = Vec::from_iter(steps.filter(|step| step.table == key.table));
+        if steps.iter().any(|step| is_among(step.sets_unforeseen)) {
+            return None;
+        }
+        let greatest = |column| self.check.greatest_ids.iter().find(|it| (it.0, it.1) == (key.table, column))?.2;
+        match pending::foreseen(self.table(key.table), &key, &steps, &greatest, self.now) {
+            Ok(values) => return Some(values),
+            Err(Lack::Time) => self.needs_time = true,
+            Err(Lack::GreatestId(column)) => self.needs_greatest_id = Some((key.table, column)),
+        }
+        None
     }
 
     /// Checks that no row of `child` refers to an `old` row whose key is gone, if `rule` is a foreign key to their table.
@@ -312,7 +341,7 @@ impl<'a> Rehearsal<'a> {
         self.holders.get(&(number, value.into())).copied().flatten().unwrap_or(0)
     }
 
-    fn table(&self, id: TableId) -> &'a Table {
+    pub fn table(&self, id: TableId) -> &'a Table {
         self.catalogue.table(id).expect("a catalogue has the tables that its rules name")
     }
 }

@@ -4,10 +4,23 @@
 //! takes the next one first. An id can also be taken without a trace, by a row that is inserted and deleted in one transaction.
 //! So guards check the ids that were really given.
 
-use troth_model::{ColumnId, Comparison, Condition, Guard, Order, Range, Rows, Sort, Statement, Value, Versions};
+use troth_model::{
+    ColumnId, Comparison, Condition, Guard, Order, Range, Rows, Sort, Statement, Table, TableId, Value, Versions,
+};
 
-use super::{Row, WritePlan, admitted};
+use super::{Row, WritePlan, admitted, whole_rows};
 use crate::{Plan, ValueError};
+
+/// A query for the greatest value of a column in any row, live or old.
+pub fn greatest_id(id: TableId, table: &Table, column: ColumnId) -> Plan {
+    let mut plan =
+        Plan { limit: Some(1), read_in_order: true, ..whole_rows(id, table, Condition::TRUE, Versions::All) };
+    let order = Order::total([Sort { column, descending: true, nulls_first: true }], table, Versions::All);
+    plan.sources[0].scan.rows = Some(Rows { order, limit: Some(1) });
+    (plan.outputs, plan.headings) =
+        (vec![plan.outputs.swap_remove(column.index())], vec![plan.headings.swap_remove(column.index())]);
+    plan
+}
 
 impl WritePlan {
     /// The first identity column that an INSERT returns.
@@ -19,13 +32,7 @@ impl WritePlan {
 
     /// A query for the greatest id of any row, live or old. `None` unless the write returns new ids.
     pub fn read_of_greatest_id(&self) -> Option<Plan> {
-        let column = self.foreseen_identity()?;
-        let mut plan = Plan { limit: Some(1), read_in_order: true, ..self.reading(Condition::TRUE, Versions::All) };
-        let order = Order::total([Sort { column, descending: true, nulls_first: true }], &self.table, Versions::All);
-        plan.sources[0].scan.rows = Some(Rows { order, limit: Some(1) });
-        (plan.outputs, plan.headings) =
-            (vec![plan.outputs.swap_remove(column.index())], vec![plan.headings.swap_remove(column.index())]);
-        Some(plan)
+        Some(greatest_id(self.table_id, &self.table, self.foreseen_identity()?))
     }
 
     /// The rows that would have taken the ids after `greatest`. A write to any other leaves the foreseen ids right.
