@@ -15,6 +15,7 @@ mod cleaner;
 mod eviction;
 mod log;
 mod overlap;
+mod ranking;
 mod record;
 mod recovery;
 mod superblock;

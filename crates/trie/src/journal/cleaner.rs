@@ -3,7 +3,7 @@
 //! A segment gets a new record at every fold, so the oldest records are those of the segments that change least. Copying
 //! them to the end of the log lets its start be dropped.
 
-use super::Journal;
+use super::{Journal, ranking::sorted_lazily};
 use crate::{
     Reach, Root, Shape, StoreError,
     interior::{PREFETCHED_TOGETHER, Pins},
@@ -85,10 +85,11 @@ impl Cleaner {
                 let segments = root.nodes_unordered(&pins, |_| true).filter_map(|tree| pins.stored(tree));
                 live.extend(segments.map(|segment| (segment.record.load(Relaxed), trie, segment)));
             }
-            live.sort_unstable_by_key(|&(record, ..)| record);
-            let (oldest, others) = live.split_at((live.len() / QUEUED_SHARE).max(QUEUED_MIN).min(live.len()));
-            self.horizon = others.first().map_or(next_record, |&(record, ..)| record);
-            for &(record, trie, segment) in oldest {
+            let count = (live.len() / QUEUED_SHARE).max(QUEUED_MIN);
+            let mut oldest_first = sorted_lazily(live, count + 1, |&(record, ..)| record);
+            let oldest = Vec::from_iter(oldest_first.by_ref().take(count));
+            self.horizon = oldest_first.next().map_or(next_record, |(record, ..)| record);
+            for (record, trie, segment) in oldest {
                 self.queue.push_back(Queued { record, trie, prefix: segment.label().prefix.into() });
             }
         }

@@ -4,7 +4,7 @@
 //! memory that each has held unchanged, for how long, against the cost of moving it. A tail is by far the cheapest to move.
 //! The pages of an archive leave as soon as they are no longer written, so that memory does not grow with time.
 
-use super::Journal;
+use super::{Journal, ranking::sorted_lazily};
 use crate::{
     Reach, Root, Shape, StoreError, Usage,
     interior::{InteriorPage, NodeId, PREFETCHED_TOGETHER, Pins, Tree},
@@ -131,11 +131,11 @@ impl Journal {
                 all.push((Reverse((waste, all.len())), trie, tree));
             }
         }
-        all.sort_unstable_by_key(|&(rank, ..)| rank);
+        let usually_queued = all.len() / (2 * QUEUED_SHARE as usize);
 
         let mut queue = Vec::new();
         let mut queued_bytes = 0;
-        for (_, trie, tree) in all {
+        for (_, trie, tree) in sorted_lazily(all, usually_queued, |&(rank, ..)| rank) {
             queue.push(Candidate { trie, prefix: tree.label().prefix.into(), id: tree.id() });
             queued_bytes += match tree {
                 Tree::Segment(segment) => Usage::of(segment).resident_bytes,
