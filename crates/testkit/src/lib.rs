@@ -5,6 +5,7 @@
 //! - [`wasm_twin`]: the wasm build, held to every verdict of the native one.
 //! - [`openhand`] and [`workload`]: the example's tables, rows, writes and queries, from a seed.
 
+pub mod canary;
 pub mod forgery;
 pub mod hostile_keys;
 pub mod openhand;

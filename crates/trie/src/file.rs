@@ -6,6 +6,7 @@
 
 mod owners;
 mod space;
+mod zeroing;
 
 pub use owners::{Extent, Pointer};
 
@@ -27,7 +28,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub const BLOCK_BYTES: usize = 4096;
 /// The file starts with the two copies of the journal's superblock.
-pub const RESERVED_BLOCKS: u32 = 2;
+const RESERVED_BYTES: u64 = 2 * BLOCK_BYTES as u64;
 
 /// Dropping an index can discard a hundred thousand lists at once. Each list is written early, so this keeps up with them.
 const LISTS_FREED_PER_EARLY_WRITE: usize = 2;
@@ -57,7 +58,7 @@ impl File {
     pub fn new(store: Arc<dyn Store>) -> Self {
         Self {
             store,
-            free: Mutex::new(FreeSpace::after(RESERVED_BLOCKS)),
+            free: Mutex::new(FreeSpace::after(RESERVED_BYTES)),
             owners: Arc::default(),
             early_bytes: 0.into(),
             sync_failure: None.into(),
@@ -69,8 +70,8 @@ impl File {
         let length = u32::try_from(bytes.len()).expect("an extent takes a few megabytes at most");
         let checksum = xxh3_64(&bytes);
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-        let first_block = lock(&self.free).take(length.div_ceil(BLOCK_BYTES as u32))?;
-        let location = Location { first_block, length, checksum };
+        let place = lock(&self.free).take(length.div_ceil(BLOCK_BYTES as u32))?;
+        let location = Location { first_block: block_at(place.start), length, checksum };
         self.store.write(location.offset(), &bytes).map_err(StoreError::of_write)?;
         Ok(self.adopt(location))
     }
@@ -84,14 +85,15 @@ impl File {
         let mut bytes = Vec::new();
         while let Some(&first) = parts.peek() {
             let mut run = lock(&self.free).take_run(blocks_of(first), blocks_left.min(RUN_BLOCKS_MAX))?;
-            let offset = u64::from(run.start) * BLOCK_BYTES as u64;
+            let offset = run.start;
             bytes.clear();
-            while let Some(part) = parts.next_if(|part| blocks_of(part) <= run.end - run.start) {
-                let location = Location { first_block: run.start, length: part.len() as u32, checksum: xxh3_64(part) };
+            while let Some(part) = parts.next_if(|part| part.len() as u64 <= run.end - run.start) {
+                let location =
+                    Location { first_block: block_at(run.start), length: part.len() as u32, checksum: xxh3_64(part) };
                 extents.push(self.adopt(location));
                 bytes.extend_from_slice(part);
                 bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-                run.start += blocks_of(part);
+                run.start += location.padded_bytes();
                 blocks_left -= blocks_of(part);
             }
             lock(&self.free).give_back(run);
@@ -212,7 +214,7 @@ impl File {
         used.par_sort_unstable_by_key(|location| location.first_block);
         let mut owners = lock(&self.owners);
         used.dedup_by(|later, first| (later == first).then(|| owners.add(*first)).is_some());
-        *lock(&self.free) = FreeSpace::around(RESERVED_BLOCKS, used.iter().map(Location::blocks))?;
+        *lock(&self.free) = FreeSpace::around(RESERVED_BYTES, used.iter().map(Location::bytes))?;
         Ok(())
     }
 
@@ -235,7 +237,7 @@ impl File {
         let discarded = mem::take(&mut lock(&self.owners).discarded);
         let mut free = lock(&self.free);
         for location in discarded {
-            free.give_back(location.blocks());
+            free.give_back(location.bytes());
         }
     }
 }
@@ -249,7 +251,12 @@ impl Location {
         u64::from(self.length).next_multiple_of(BLOCK_BYTES as u64)
     }
 
-    fn blocks(&self) -> Range<u32> {
-        self.first_block..self.first_block + self.length.div_ceil(BLOCK_BYTES as u32)
+    /// The part of the file that the extent takes.
+    fn bytes(&self) -> Range<u64> {
+        self.offset()..self.offset() + self.padded_bytes()
     }
+}
+
+fn block_at(offset: u64) -> u32 {
+    (offset / BLOCK_BYTES as u64) as u32
 }

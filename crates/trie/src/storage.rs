@@ -188,6 +188,15 @@ impl Storage {
         self.unsaved.made_bytes.load(Relaxed)
     }
 
+    /// Overwrites the file's free space with zeros, from the offset `from` on. It returns where to go on after about
+    /// `bytes_max`, or `None` once it has reached the end of the file and synced it. Other work may go on meanwhile.
+    ///
+    /// A pass from offset 0 erases every extent that was free when the pass began.
+    pub fn zero_free_space(&self, from: u64, bytes_max: u64) -> Result<Option<u64>, StoreError> {
+        self.prepare_to_write()?;
+        self.file.zero_free_space(from, bytes_max)
+    }
+
     /// Writes outside a save, only to free memory.
     pub(crate) fn write_early(&self, bytes: Vec<u8>) -> Result<Extent, StoreError> {
         self.prepare_to_write()?;

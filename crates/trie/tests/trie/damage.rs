@@ -1,11 +1,16 @@
 //! Saved bytes that change are noticed, never served, and can be replaced.
 
-use crate::{for_each_seed, model::Writer, world::World};
+use crate::{
+    for_each_seed,
+    model::{self, Writer},
+    world::World,
+};
 use rand::{RngExt, seq::SliceRandom};
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
+use troth_model::Cell;
 use troth_trie::{DiskStore, MemoryBudget, Recovery, Store, StoreError};
 
 const BLOCK_BYTES: u64 = 4096;
@@ -118,5 +123,38 @@ fn several_damaged_segments_and_combs_can_be_repaired_in_any_order() {
         world.save().unwrap();
         let world = world.restart();
         world.read_all(&world.state).unwrap();
+    });
+}
+
+#[test]
+fn zeroing_the_free_space_erases_deleted_rows_and_harms_no_others() {
+    const CANARY: &[u8] = b"a canary that must go";
+    for_each_seed(4, |seed| {
+        let mut writer = Writer::new(seed);
+        let mut world = World::new(MemoryBudget::of_cache(0));
+        let rows = (0..512).map(|id| model::entry(&world.shapes[0], Cell::Int(id), 1, CANARY));
+        let (keys, rows): (Vec<_>, Vec<_>) = rows.map(|(key, row)| (key, Some(row.into()))).unzip();
+        world.block(keys.iter().cloned().zip(rows));
+        world.save().unwrap();
+        world.block(keys.into_iter().map(|key| (key, None)));
+        world.random_block(&mut writer);
+        world.save().unwrap();
+        let holds_canary = |world: &World| {
+            let mut file = vec![0; world.store.size_bytes() as usize];
+            world.store.read(0, &mut file).unwrap();
+            file.windows(CANARY.len()).any(|window| window == CANARY)
+        };
+        assert!(holds_canary(&world));
+
+        let mut from = Some(0);
+        while let Some(offset) = from {
+            from = world.storage.zero_free_space(offset, 1).unwrap();
+            let cut =
+                World::recover(world.store.after_power_loss(offset).into(), world.budget, &[&world.state]).unwrap();
+            cut.read_all(&cut.state).unwrap();
+        }
+        assert!(!holds_canary(
+            &World::recover(world.store.after_power_loss(0).into(), world.budget, &[&world.state]).unwrap()
+        ));
     });
 }
