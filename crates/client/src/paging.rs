@@ -211,6 +211,7 @@ impl PagedQuery {
     pub fn pinned_at(mut self, height: Height) -> Self {
         let shared = Arc::unwrap_or_clone(self.shared);
         self.shared = Attempt { answer: shared.answer.pinned_at(height), ..shared }.into();
+        self.write.iter_mut().for_each(|write| write.height = write.height.or(Some(height)));
         self
     }
 
@@ -234,7 +235,7 @@ impl PagedQuery {
 
     /// Whether its rows may differ from the committed ones, because of its transaction's writes.
     pub fn shows_own_writes(&self) -> bool {
-        self.shared.answer.shows_own_writes()
+        self.shared.answer.shows_own_writes() || self.write.as_ref().is_some_and(|write| write.has_shown_own_writes)
     }
 
     pub fn columns(&self) -> &[Heading] {
@@ -426,7 +427,7 @@ impl PagedQuery {
         self.page_bytes = 0;
         let page = mem::take(&mut self.page);
         if self.write.is_some() {
-            self.end_numbering();
+            self.begin_next_stage();
         } else if self.check.is_some() {
             self.begin_next_of_check();
         }

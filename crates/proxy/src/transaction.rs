@@ -102,7 +102,7 @@ impl Transaction {
             Command::Select(plan) | Command::Explain(plan) if self.has_savepoint() && plan.as_of == Moment::Now => {
                 Vec::from_iter(plan.sources.iter().map(|source| source.scan.table))
             }
-            Command::PlannedWrite(plan) if self.has_savepoint() => vec![plan.table_id],
+            Command::PlannedWrite(plan) if self.has_savepoint() => plan.tables().collect(),
             _ => Vec::new(),
         };
         let is_telling = |problem: &Problem| !tables.is_empty() && problem.may_depend_on_rows();
@@ -410,6 +410,7 @@ pub fn too_large() -> Problem {
 /// touches no row that a query for another value can see.
 fn writes_seen_by(query: &Command, statements: &[Statement]) -> Vec<Statement> {
     match query {
+        Command::PlannedWrite(plan) if plan.is_computed() => return statements.to_vec(),
         Command::PlannedWrite(plan) => return writes_seen_by(&Command::Select(plan.read()), statements),
         // Its check goes by their effects.
         Command::Write(_) => return Vec::new(),

@@ -6,6 +6,7 @@ mod call;
 mod cast;
 mod chars;
 mod claim;
+mod computed_write;
 pub mod constants;
 mod function;
 mod generated;

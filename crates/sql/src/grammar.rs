@@ -15,6 +15,7 @@ mod query;
 mod scope;
 mod statement;
 mod token;
+mod write;
 
 use winnow::Parser;
 use winnow::combinator::{delimited, opt, preceded, terminated};

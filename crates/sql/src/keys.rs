@@ -24,3 +24,15 @@ pub fn covering(columns: &[ColumnId], mut keys: &[&Vec<Value>], parts_max: usize
     }
     if parts.len() == 1 { parts.remove(0) } else { Condition::Or(parts) }
 }
+
+/// True of just the rows that hold one of the `keys`, which are sorted. There is at least one.
+pub fn exactly(columns: &[ColumnId], keys: &[&Vec<Value>]) -> Condition {
+    if let [only] = keys {
+        return Condition::And(
+            columns.iter().zip(*only).map(|(&id, part)| Condition::equal(id, part.clone())).collect(),
+        );
+    }
+    // The list for each column leads a server to the index, and the last part rules out other combinations of their values.
+    let lists = covering(columns, keys, 1);
+    if columns.len() == 1 { lists } else { Condition::And(vec![lists, covering(columns, keys, keys.len())]) }
+}

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use troth_model::{Catalogue, ColumnId, Condition, Moment, Scan, Table, TableId, Type};
+use troth_model::{Catalogue, ColumnId, Condition, Moment, Scan, Table, TableId, Timestamp, Type};
 
 use crate::{Compound, Formula, Kind, Operand, Provenance};
 
@@ -157,6 +157,13 @@ impl Plan {
     /// Whether the query must be planned again before it reads rows that `catalogue` describes.
     pub fn lacks_labels_of(&self, catalogue: &Catalogue) -> bool {
         self.labels_as_text.iter().any(|kind| kind.grown_in(catalogue.tables()).is_some())
+    }
+
+    /// See [`crate::Sql::now`].
+    pub(crate) fn set_now(&mut self, now: Option<Timestamp>) {
+        if let (Some(compound), Moment::Now) = (self.compound.as_mut().and_then(Arc::get_mut), self.as_of) {
+            compound.now = now;
+        }
     }
 
     /// The outputs and the sort keys.

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use troth_model::{Catalogue, Datum, Hash, Moment, Timestamp};
+use troth_model::{Catalogue, Datum, Hash, Timestamp};
 
 use crate::{Command, Dialect, Kind, SqlError, WritePlan, Zone, is_proposal, parse_and_bind};
 
@@ -57,13 +57,11 @@ impl Sql {
         let needs_newest_catalogue = match &mut command {
             Command::Select(plan) | Command::Explain(plan) => {
                 plan.provenance = provenance;
-                if let (Some(compound), Moment::Now) = (plan.compound.as_mut().and_then(Arc::get_mut), plan.as_of) {
-                    compound.now = *now;
-                }
+                plan.set_now(*now);
                 false
             }
             Command::PlannedWrite(plan) => {
-                WritePlan::set_provenance(plan, provenance);
+                WritePlan::set_provenance(plan, provenance, *now);
                 reads_labels_as_text
             }
             _ => reads_labels_as_text || is_proposal(text),

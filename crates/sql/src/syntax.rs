@@ -211,10 +211,13 @@ pub struct Order {
 
 #[derive(Debug)]
 pub struct Insert {
+    pub with: Vec<CommonTable>,
     pub table: Name,
     pub alias: Option<Name>,
     pub columns: Option<Vec<Name>>,
+    /// It is empty if there is a `query`.
     pub rows: Vec<(Vec<Assigned>, Span)>,
+    pub query: Option<Box<Select>>,
     pub on_conflict: Option<OnConflict>,
     pub returning: Vec<Item>,
 }
@@ -237,22 +240,45 @@ pub enum ConflictTarget {
 
 #[derive(Debug)]
 pub struct Update {
-    pub table: Name,
+    pub target: Target,
     pub set: Vec<(Name, Assigned)>,
-    pub filter: Option<Expr>,
     pub returning: Vec<Item>,
+}
+
+/// The rows that an UPDATE or a DELETE replaces.
+#[derive(Debug)]
+pub struct Target {
+    pub table: Name,
+    /// The table's alias, or else its name.
+    pub called: Name,
+    /// The WITH, the WHERE, and a FROM that starts with the table. It selects nothing.
+    pub rows: Box<Select>,
 }
 
 #[derive(Debug)]
 pub enum Assigned {
     Default(Span),
     Value(Expr),
+    /// One column of the subquery in `SET (a, b) = (SELECT ...)`, which must have `width` columns.
+    Selected {
+        query: Arc<Select>,
+        place: usize,
+        width: usize,
+    },
+}
+
+impl Assigned {
+    pub fn span(&self) -> Span {
+        match self {
+            Self::Default(span) | Self::Value(Expr { span, .. }) => *span,
+            Self::Selected { query, .. } => query.span,
+        }
+    }
 }
 
 #[derive(Debug)]
 pub struct Delete {
-    pub table: Name,
-    pub filter: Option<Expr>,
+    pub target: Target,
     pub returning: Vec<Item>,
 }
 

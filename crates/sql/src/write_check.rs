@@ -11,21 +11,24 @@
 //! validators have yet to generate, except that it [foresees](pending) the keys of parents. It passes over the rules over sums too, since those need hold only at the commit.
 
 mod effects;
+mod gaps;
 mod keys;
 mod pending;
 mod rehearsal;
 mod row_checks;
 
+use std::mem;
 use std::sync::{Arc, OnceLock};
 
 use troth_model::{
-    Catalogue, ColumnId, Condition, Datum, Hash, PublicKey, Range, Reason, RuleKind, Signer, Statement, TableId,
-    Timestamp, Value, Versions, row, system, wire,
+    Catalogue, ColumnId, Condition, Datum, Hash, Order, PublicKey, Range, Reason, Rows, RuleKind, Signer, Sort,
+    Statement, TableId, Timestamp, Value, Versions, row, system, wire,
 };
 
 use crate::write_plan::{Row, as_rows, greatest_id, whole_rows};
 use crate::{Plan, pushdown};
 pub use effects::Effects;
+use gaps::Gap;
 use rehearsal::Rehearsal;
 
 /// Conditions on one table are asked for together while they stay within this size.
@@ -66,6 +69,9 @@ pub struct WriteCheck {
     relevant: Vec<Fetch>,
     /// Committed rows.
     found: Vec<(TableId, Row)>,
+    gaps: Vec<Gap>,
+    /// Whether it has had to ask for keys.
+    has_asked: bool,
     /// The greatest id that each of these columns has held. It is `None` while that is being asked.
     greatest_ids: Vec<(TableId, ColumnId, Option<i64>)>,
 }
@@ -83,6 +89,8 @@ struct Fetch {
     table: TableId,
     condition: Condition,
     limit: Option<u64>,
+    /// Present if its row is the end of this gap.
+    gap: Option<Gap>,
 }
 
 impl Writer {
@@ -104,6 +112,8 @@ impl WriteCheck {
             pending,
             relevant,
             found,
+            gaps: Vec::new(),
+            has_asked: false,
             greatest_ids,
         }
     }
@@ -136,7 +146,10 @@ impl WriteCheck {
                         }
                         _ => {}
                     }
-                    let steps = rehearsal.steps;
+                    let mut steps = rehearsal.steps;
+                    if let [step] = &mut steps[..] {
+                        (step.gaps, step.has_asked) = (mem::take(&mut self.gaps), self.has_asked);
+                    }
                     self.effects.extend(steps, &mut self.found);
                     self.round = Round::Passed;
                 }
@@ -153,8 +166,10 @@ impl WriteCheck {
             *greatest = Some(if let Some(Value::Int(id)) = found { id.max(0) } else { 0 });
             return;
         }
-        let Some(Fetch { table, .. }) = self.pending.pop() else { return };
-        for row in as_rows(rows) {
+        let Some(Fetch { table, gap, .. }) = self.pending.pop() else { return };
+        let rows = as_rows(rows);
+        self.gaps.extend(gap.map(|gap| gap.ended_by(rows.first())));
+        for row in rows {
             if table != system::keys::TABLE {
                 self.found.push((table, row));
             } else if let Some((writer, signer)) = self.writer.as_ref().zip(Signer::from_row(&row::cells(&row))) {
@@ -170,7 +185,8 @@ impl WriteCheck {
 
     /// A query of no rows. Its reply proves a height, a date and a catalogue.
     pub fn empty_query(catalogue: &Catalogue) -> Plan {
-        Fetch { table: system::keys::TABLE, condition: Condition::Or(Vec::new()), limit: None }.plan(catalogue)
+        Fetch { table: system::keys::TABLE, condition: Condition::Or(Vec::new()), limit: None, gap: None }
+            .plan(catalogue)
     }
 
     fn want_replaced_rows(&mut self, catalogue: &Catalogue) {
@@ -183,22 +199,24 @@ impl WriteCheck {
             if let Some(condition) = condition.filter(|condition| can_be_asked(table, condition, catalogue))
                 && row_checks::is_allowed(declared, statement).is_ok()
             {
-                Fetch { table, condition: condition.clone(), limit: None }.join(&mut self.pending, JOINT_BYTES_MAX);
+                Fetch { table, condition: condition.clone(), limit: None, gap: None }
+                    .join(&mut self.pending, JOINT_BYTES_MAX);
             }
         }
         self.relevant.clone_from(&self.pending);
         if let Some(writer) = self.writer.as_ref().filter(|writer| has_owner && writer.member.get().is_none()) {
             let condition = Condition::equal(system::keys::KEY, Value::Bytes(writer.key.0.into()));
-            self.pending.push(Fetch { table: system::keys::TABLE, condition, limit: None });
+            self.pending.push(Fetch { table: system::keys::TABLE, condition, limit: None, gap: None });
         }
         self.round = Round::ReplacedRows;
     }
 
     /// The first rehearsal names the keys, and the second leaves out those that the transaction's own rows settle.
     fn want_keys(&mut self, catalogue: &Catalogue) {
-        let named = Rehearsal::of(self, catalogue, None).fetches();
+        let named = Rehearsal::of(self, catalogue, None).fetches(false);
         self.relevant.extend(named);
-        self.pending = Rehearsal::of(self, catalogue, None).fetches();
+        self.pending = Rehearsal::of(self, catalogue, None).fetches(true);
+        self.has_asked = !self.pending.is_empty();
         self.round = Round::Keys;
     }
 
@@ -212,7 +230,9 @@ impl Fetch {
     fn plan(&self, catalogue: &Catalogue) -> Plan {
         let table = catalogue.table(self.table).expect("a check asks only for tables of its catalogue");
         let mut plan = whole_rows(self.table, table, self.condition.clone(), Versions::Live);
-        plan.sources[0].scan.rows.iter_mut().for_each(|rows| rows.limit = self.limit);
+        let sorted_by = self.gap.iter().flat_map(|gap| &gap.key().columns);
+        let sorts = sorted_by.map(|&column| Sort { column, descending: false, nulls_first: true });
+        plan.sources[0].scan.rows = Some(Rows { order: Order::total(sorts, table, Versions::Live), limit: self.limit });
         Plan { limit: self.limit, read_in_order: true, ..plan }
     }
 
@@ -244,5 +264,5 @@ fn target(statement: &Statement) -> Option<(TableId, Option<&Condition>)> {
 
 /// A transaction can hold a longer condition than a query can.
 fn can_be_asked(table: TableId, condition: &Condition, catalogue: &Catalogue) -> bool {
-    pushdown::fits_in_request(&Fetch { table, condition: condition.clone(), limit: None }.plan(catalogue))
+    pushdown::fits_in_request(&Fetch { table, condition: condition.clone(), limit: None, gap: None }.plan(catalogue))
 }

@@ -1,4 +1,5 @@
-//! A write with `ON CONFLICT` or `RETURNING`. Validators know neither clause, so the client works both out from proven rows.
+//! A write with `ON CONFLICT` or `RETURNING`, or one that is [computed from a query](source). Validators know none of these, so
+//! the client works them out from proven rows.
 //!
 //! It first reads the rows that the write depends on, as part of its transaction. From those, [`WritePlan::resolve`] makes plain
 //! statements and the rows to return. If another write changes what was read, the transaction aborts,
@@ -11,6 +12,7 @@ mod conflict;
 mod guarded;
 mod identity;
 mod ordering;
+mod source;
 mod trial;
 mod written;
 
@@ -21,10 +23,11 @@ use troth_model::{
     Timestamp, Type, Value, Versions, row,
 };
 
-use crate::{Command, ErrorKind, Formula, Heading, Kind, Plan, Provenance, Source, SqlError, ValueError};
+use crate::{Command, ErrorKind, Formula, Heading, Kind, Operand, Plan, Provenance, SqlError, ValueError};
 
 pub(crate) use conflict::{Assignment, DoUpdate, Holders, OnConflict};
 pub(crate) use identity::greatest_id;
+pub(crate) use source::{Layout, Source};
 
 /// The hidden columns, and then the declared ones.
 pub(crate) type Row = Vec<Value>;
@@ -36,6 +39,9 @@ pub struct WritePlan {
     /// The INSERT, UPDATE or DELETE without either clause.
     pub statement: Statement,
     pub(crate) on_conflict: Option<OnConflict>,
+    pub(crate) source: Option<Source>,
+    /// Whether the rows of its INSERT have come from tables.
+    pub(crate) has_read_tables: bool,
     /// Empty without `RETURNING`.
     pub headings: Vec<Heading>,
     /// One for each heading.
@@ -61,6 +67,24 @@ pub struct ResolvedWrite {
 }
 
 impl WritePlan {
+    /// One that has no clause of its own yet.
+    pub(crate) fn new(table_id: TableId, table: &Table, statement: Statement) -> Self {
+        Self {
+            table_id,
+            table: table.clone(),
+            statement,
+            on_conflict: None,
+            source: None,
+            has_read_tables: false,
+            headings: Vec::new(),
+            outputs: Vec::new(),
+            labels_as_text: Vec::new(),
+            provenance: None,
+            is_for_effect: false,
+            foreseen_block: None,
+        }
+    }
+
     /// The same write under `catalogue`. It is `None` if this one is for that catalogue already, or has no [`Provenance`].
     pub fn replanned(&self, catalogue: &Catalogue) -> Option<Result<Arc<Self>, SqlError>> {
         Some(self.provenance.as_ref()?.replanned(catalogue)?.map(|command| match command {
@@ -72,8 +96,10 @@ impl WritePlan {
 
     /// It stays a function so that crates/wasm/deferred.txt covers it.
     #[inline(never)]
-    pub(crate) fn set_provenance(plan: &mut Arc<Self>, provenance: Option<Provenance>) {
-        Arc::make_mut(plan).provenance = provenance;
+    pub(crate) fn set_provenance(plan: &mut Arc<Self>, provenance: Option<Provenance>, now: Option<Timestamp>) {
+        let plan = Arc::make_mut(plan);
+        plan.provenance = provenance;
+        plan.source.iter_mut().for_each(|source| source.query.set_now(now));
     }
 
     /// Whether it would write other rows if its table gained or lost a UNIQUE.
@@ -90,12 +116,23 @@ impl WritePlan {
     /// The query whose rows [`Self::resolve`] takes.
     pub fn read(&self) -> Plan {
         match (&self.statement, &self.on_conflict) {
+            _ if let Some(source) = &self.source => self.read_of(source),
             (Statement::Insert { rows, .. }, Some(conflict)) => self.reading(conflict.candidates(rows), Versions::Live),
             (Statement::Update { condition, .. } | Statement::Delete { condition, .. }, _) => {
                 self.reading(condition.clone(), Versions::Live)
             }
             _ => Plan { limit: Some(0), ..self.reading(Condition::Or(Vec::new()), Versions::Live) },
         }
+    }
+
+    /// The tables whose rows could make it fail.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        let sources = self.source.iter().flat_map(|source| &source.query.sources);
+        sources.map(|source| source.scan.table).chain([self.table_id])
+    }
+
+    pub fn is_computed(&self) -> bool {
+        self.source.is_some()
     }
 
     /// Whether [`Self::read`] must show the transaction's earlier writes.
@@ -107,7 +144,7 @@ impl WritePlan {
     /// transaction that has read also aborts for every changed row that it overwrites.
     pub fn rests_on_read(&self) -> bool {
         match self.statement {
-            _ if self.on_conflict.is_some() => true,
+            _ if self.on_conflict.is_some() || self.is_computed() || self.has_read_tables => true,
             Statement::Insert { .. } => !self.is_for_effect && self.foreseen_identity().is_some(),
             _ => {
                 !self.is_for_effect
@@ -121,14 +158,22 @@ impl WritePlan {
 
     /// `found` is the answer to [`Self::read`]. `last_id` counts only if there is a [`Self::read_of_greatest_id`].
     pub fn resolve(&self, found: Vec<Vec<Datum>>, last_id: i128) -> Result<ResolvedWrite, ValueError> {
-        let found = as_rows(found);
         // An error on the foreseen values says more than a refusal does.
         let needs_ids = self.needs_foreseen_ids(&found, last_id);
         let resolved = self.resolve_rows(found, last_id, !self.is_for_effect || needs_ids == Ok(true))?;
         needs_ids.map(|_| resolved)
     }
 
-    fn resolve_rows(&self, found: Vec<Row>, last_id: i128, guards_ids: bool) -> Result<ResolvedWrite, ValueError> {
+    fn resolve_rows(
+        &self,
+        found: Vec<Vec<Datum>>,
+        last_id: i128,
+        guards_ids: bool,
+    ) -> Result<ResolvedWrite, ValueError> {
+        if let Some(Source { layout: Layout::Replaced { joined, computed }, .. }) = &self.source {
+            return self.resolve_replaced(found, *joined, computed);
+        }
+        let found = as_rows(found);
         let (mut statements, mut guarded) = (vec![self.statement.clone()], None);
         let mut rows = match (&self.statement, &self.on_conflict) {
             (Statement::Insert { rows, .. }, Some(conflict)) => {
@@ -136,7 +181,10 @@ impl WritePlan {
                 guarded = self.may_be_guarded(conflict, rows.len()).then(Vec::new);
                 conflict.resolve(self, rows, found, &mut statements, &mut guarded)?
             }
-            (Statement::Insert { rows, .. }, None) => rows.iter().map(|values| with_hidden(values)).collect(),
+            (Statement::Insert { rows, .. }, None) => {
+                statements.retain(|_| !rows.is_empty());
+                rows.iter().map(|values| with_hidden(values)).collect()
+            }
             (Statement::Update { set, .. }, _) => {
                 found.iter().map(|old| self.updated(old, set)).collect::<Result<_, _>>()?
             }
@@ -160,7 +208,7 @@ impl WritePlan {
     /// Returned expressions are kept to be tried, since an error in one must stop the write.
     pub fn for_effect(&self) -> Command {
         let plan = self.with_fallible_outputs();
-        if plan.outputs.is_empty() && plan.on_conflict.is_none() {
+        if plan.outputs.is_empty() && plan.on_conflict.is_none() && !plan.is_computed() {
             return Command::Write(vec![plan.statement]);
         }
         Command::PlannedWrite(plan.into())
@@ -231,11 +279,11 @@ impl WritePlan {
         Ok(new)
     }
 
-    fn returned(&self, rows: &[Row]) -> Result<Vec<Vec<Datum>>, ValueError> {
+    fn returned<T: Clone + Into<Operand>>(&self, rows: &[Vec<T>]) -> Result<Vec<Vec<Datum>>, ValueError> {
         let mut bytes = 0;
-        let mut show = |output: &Formula, heading: &Heading, row: &Row| {
+        let mut show = |output: &Formula, heading: &Heading, row: &[T]| {
             let value = output.evaluate(row)?;
-            bytes += crate::Operand::bytes_of([&value]);
+            bytes += Operand::bytes_of([&value]);
             if bytes > Self::ROWS_BYTES_MAX {
                 Err(Self::TOO_MANY_ROWS)
             } else {
@@ -258,7 +306,7 @@ impl WritePlan {
 
 /// A query for whole rows, which shows each cell as it is stored.
 pub(crate) fn whole_rows(id: TableId, table: &Table, condition: Condition, versions: Versions) -> Plan {
-    let mut source = Source::new(id, table, 0);
+    let mut source = crate::Source::new(id, table, 0);
     source.scan.rows = Some(Rows { order: Order::total([], table, versions), limit: None });
     (source.scan.condition, source.scan.versions) = (condition, versions);
     let heading = |column: &Column| Heading { name: column.name.clone(), kind: Kind::INTEGER };

@@ -145,7 +145,6 @@ fn an_error_points_at_the_mistake_and_says_how_to_mend_it() {
         ("SELECT * FROM funds WHERE name = 'abc", "'", "never closed"),
         ("SELECT * FROM funds /* ", "/*", "never closed"),
         ("SELECT * FROM funds; SELECT * FROM funds", "SELECT", "each statement"),
-        ("DELETE FROM funds WHERE EXISTS (SELECT * FROM funds)", "SELECT * FROM funds", "subquery cannot be used"),
         ("ASSERT (SELECT budget FROM funds WHERE charity = 1) > 0", "budget", "whole primary key"),
         ("ASSERT (SELECT avg(budget) FROM funds) > 0", "avg(budget)", "cannot work this aggregate out"),
         ("ASSERT (SELECT 1 FROM funds) = 1", "1", "use EXISTS"),

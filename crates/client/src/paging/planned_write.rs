@@ -1,12 +1,12 @@
-//! A query that is asked for a write with `ON CONFLICT` or `RETURNING`.
+//! The queries that are asked for a [`WritePlan`], one after another and at one height.
 //!
-//! Its own rows are held back. Once it is complete, the rows of `RETURNING` take their place. So whatever can show a query in
+//! Their own rows are held back. Once the last is complete, the rows of `RETURNING` take their place. So whatever can show a query in
 //! a transaction can show such a write too.
 
 use super::PagedQuery;
 use std::{mem, sync::Arc};
-use troth_model::{Catalogue, Datum, Height, Range, Statement, Version};
-use troth_sql::{ResolvedWrite, WritePlan};
+use troth_model::{Catalogue, Datum, Height, Moment, Range, Statement, Version};
+use troth_sql::{Plan, ResolvedWrite, WritePlan};
 use troth_verify::AnswerError;
 
 #[derive(Debug)]
@@ -17,15 +17,19 @@ pub(super) struct PlannedWrite {
     stage: Stage,
     /// What an earlier stage has read.
     ranges: Vec<Range>,
+    pub has_shown_own_writes: bool,
+    /// The height that its transaction sees, if an earlier statement has fixed that.
+    pub height: Option<Height>,
+    /// The query of the next stage, once this one's is complete.
+    next: Option<Box<PagedQuery>>,
 }
 
 #[derive(Debug)]
 enum Stage {
-    /// It reads the greatest id. Its transaction has `inserted` so many rows in the table, and `next` is the write's main query.
-    Numbering {
-        inserted: u64,
-        next: Box<PagedQuery>,
-    },
+    /// It reads the rows that an INSERT selects.
+    Selecting,
+    /// It reads the greatest id.
+    Numbering,
     Unresolved {
         last_id: i128,
     },
@@ -58,30 +62,44 @@ impl PagedQuery {
         writes: &[Statement],
         catalogue: &Catalogue,
     ) -> Result<Self, AnswerError> {
-        let shown = if plan.reads_own_writes() { writes } else { &[] };
-        let next = Self::new(plan.read()).in_transaction(height, shown, catalogue)?;
-        let earlier_writes = Some(writes.into());
-        let Some(first) = plan.read_of_greatest_id() else {
-            return Ok(Self { earlier_writes, ..next }.for_write(plan, Stage::Unresolved { last_id: 0 }));
+        let (query, stage) = if let Some(query) = plan.read_of_inserted_rows() {
+            (query, Stage::Selecting)
+        } else if let Some(query) = plan.read_of_greatest_id() {
+            (query, Stage::Numbering)
+        } else {
+            (plan.read(), Stage::Unresolved { last_id: 0 })
         };
-        let stage = Stage::Numbering { inserted: plan.rows_inserted_by(writes), next: next.into() };
-        Ok(Self { earlier_writes, ..Self::new(first).in_transaction(height, &[], catalogue)? }.for_write(plan, stage))
+        Self::at_stage(plan, query, stage, height, writes, catalogue)
+    }
+
+    fn at_stage(
+        plan: Arc<WritePlan>,
+        query: Plan,
+        stage: Stage,
+        height: Option<Height>,
+        writes: &[Statement],
+        catalogue: &Catalogue,
+    ) -> Result<Self, AnswerError> {
+        let shown = match stage {
+            Stage::Selecting => writes,
+            Stage::Unresolved { .. } if plan.reads_own_writes() => writes,
+            _ => &[],
+        };
+        let reading = Self::new(query).in_transaction(None, shown, catalogue)?;
+        let reading = Self { earlier_writes: Some(writes.into()), ..reading }.for_write(plan, stage);
+        Ok(height.into_iter().fold(reading, Self::pinned_at))
     }
 
     /// The same write under `catalogue`, unless it was planned by that one. It stays a function so that
     /// crates/wasm/deferred.txt can name it.
     #[inline(never)]
-    pub(super) fn replanned_write(
-        &self,
-        height: Option<Height>,
-        catalogue: &Catalogue,
-    ) -> Result<Option<Self>, AnswerError> {
+    pub(super) fn replanned_write(&self, catalogue: &Catalogue) -> Result<Option<Self>, AnswerError> {
         let Some(write) = &self.write else { return Ok(None) };
         let Some(plan) = write.plan.replanned(catalogue) else { return Ok(None) };
         let plan = plan.map_err(|error| AnswerError::Sql(error.into()))?;
         Ok(Some(match write.stage {
             Stage::Committed(version) => Self::returned_by(plan, version),
-            _ => Self::resolving(plan, height, self.earlier_writes.as_deref().unwrap_or_default(), catalogue)?,
+            _ => Self::resolving(plan, write.height, self.earlier_writes.as_deref().unwrap_or_default(), catalogue)?,
         }))
     }
 
@@ -90,10 +108,9 @@ impl PagedQuery {
     }
 
     fn for_write(self, plan: Arc<WritePlan>, stage: Stage) -> Self {
-        Self {
-            write: Some(PlannedWrite { plan, found: Vec::new(), found_bytes: 0, stage, ranges: Vec::new() }.into()),
-            ..self
-        }
+        let (found, found_bytes, ranges, has_shown_own_writes, height, next) = Default::default();
+        let write = PlannedWrite { plan, found, found_bytes, stage, ranges, has_shown_own_writes, height, next };
+        Self { write: Some(write.into()), ..self }
     }
 
     pub fn is_write(&self) -> bool {
@@ -124,22 +141,17 @@ impl PagedQuery {
         }
     }
 
-    /// Once the greatest id is known, goes on to the write's main query at the same height. Call it between pages.
+    /// Goes on to the query of the write's next stage, if the last is complete. Call it between pages.
     #[inline(never)]
-    pub(super) fn end_numbering(&mut self) {
-        let is_complete = self.is_complete();
-        let write = self.write.take_if(|write| is_complete && matches!(write.stage, Stage::Numbering { .. }));
-        let Some(PlannedWrite { plan, found, stage: Stage::Numbering { inserted, next }, .. }) =
-            write.map(|write| *write)
-        else {
-            return;
-        };
-        let greatest = if let Some(&Datum::Integer(id)) = found.iter().flatten().next() { id.max(0) } else { 0 };
-        let reads = self.reads().expect("it is a complete query of a transaction");
-        let ranges = Vec::from_iter(plan.ids_above(greatest as i64));
-        let stage = Stage::Unresolved { last_id: greatest + i128::from(inserted) };
-        self.go_on_with(next.pinned_at(reads.height).for_write(plan, stage));
-        self.write.as_mut().expect("it has just been set").ranges = ranges;
+    pub(super) fn begin_next_stage(&mut self) {
+        let Some(next) = self.write.as_mut().and_then(|write| write.next.take()) else { return };
+        // A query of the past says nothing about the state that the transaction sees.
+        let shows_past = self.shared.answer.whole_plan().as_of != Moment::Now;
+        let date = self.pinned_date;
+        self.go_on_with(*next);
+        if shows_past {
+            (self.warrant, self.pinned_date) = (None, date);
+        }
     }
 
     /// Makes `next` the following query of the same statement.
@@ -163,21 +175,43 @@ impl PagedQuery {
         write.found_bytes += mem::take(&mut self.page_bytes);
         if write.found_bytes > WritePlan::ROWS_BYTES_MAX {
             return Err(WritePlan::TOO_MANY_ROWS.into());
-        } else if !is_complete || matches!(write.stage, Stage::Numbering { .. }) {
+        } else if !is_complete {
             return Ok(());
         }
         let found = mem::take(&mut write.found);
         Arc::make_mut(&mut write.plan).follow_labels(catalogue.tables());
-        self.page.rows = if let Stage::Unresolved { last_id } = write.stage {
-            if let Some((warrant, time)) = self.warrant.as_ref().zip(self.shared.dated) {
-                Arc::make_mut(&mut write.plan).foresee(warrant.as_of, time);
+        let as_of = self.warrant.as_ref().expect("a query is complete").as_of;
+        let writes = self.earlier_writes.as_deref().unwrap_or_default();
+        let mut next = match write.stage {
+            Stage::Selecting => {
+                let reads = self.shared.answer.reads();
+                write.ranges.extend(reads.into_iter().flat_map(|reads| reads.ranges));
+                let is_present = self.shared.answer.whole_plan().as_of == Moment::Now;
+                let height = if is_present { Some(as_of) } else { write.height };
+                Self::resolving(write.plan.with_inserted_rows(found)?.into(), height, writes, catalogue)?
             }
-            let ResolvedWrite { statements, guarded, returned, count } = write.plan.resolve(found, last_id)?;
-            write.stage = Stage::Resolved { statements, guarded, count };
-            returned
-        } else {
-            write.plan.returned_by_commit(found)?
+            Stage::Numbering => {
+                let greatest =
+                    if let Some(&Datum::Integer(id)) = found.iter().flatten().next() { id.max(0) } else { 0 };
+                write.ranges.extend(write.plan.ids_above(greatest as i64));
+                let stage = Stage::Unresolved { last_id: greatest + i128::from(write.plan.rows_inserted_by(writes)) };
+                Self::at_stage(write.plan.clone(), write.plan.read(), stage, Some(as_of), writes, catalogue)?
+            }
+            Stage::Unresolved { last_id } => {
+                self.shared.dated.into_iter().for_each(|time| Arc::make_mut(&mut write.plan).foresee(as_of, time));
+                let ResolvedWrite { statements, guarded, returned, count } = write.plan.resolve(found, last_id)?;
+                (write.stage, self.page.rows) = (Stage::Resolved { statements, guarded, count }, returned);
+                return Ok(());
+            }
+            Stage::Committed(_) => {
+                return write.plan.returned_by_commit(found).map(|rows| self.page.rows = rows).map_err(Into::into);
+            }
+            Stage::Resolved { .. } => return Ok(()),
         };
+        let following = next.write.as_mut().expect("it is asked for a write");
+        following.ranges = mem::take(&mut write.ranges);
+        following.has_shown_own_writes = write.has_shown_own_writes || self.shared.answer.shows_own_writes();
+        write.next = Some(next.into());
         Ok(())
     }
 }

@@ -39,7 +39,7 @@ impl PagedQuery {
             _ => None,
         };
         let fresh = match self.write {
-            Some(_) => self.replanned_write(height, catalogue),
+            Some(_) => self.replanned_write(catalogue),
             None => self.replanned_query(height, catalogue),
         };
         let fresh = match fresh {

@@ -88,7 +88,7 @@ impl TransactionBuilder {
             Command::Write(statements) => self.write(statements, catalogue),
             Command::PlannedWrite(plan) => {
                 plan.unforeseeable_column().map_or(Ok(()), |column| Err(Invalid::Unforeseeable(column.into())))?;
-                self.tables_at_risk.push(plan.table_id);
+                self.tables_at_risk.extend(plan.tables());
                 let reading = PagedQuery::resolving(plan, self.height, &self.intent.statements, catalogue)?;
                 Some(if self.skips_checks { reading } else { reading.then_checked(self.check_setup()) })
             }

@@ -27,6 +27,9 @@ impl Binder<'_> {
     pub(super) fn generated(&mut self, function: &str, span: Span) -> Checked<Typed> {
         let (mut now, kind) = column_value(ColumnId::NOW.index(), &Type::NOW);
         match &mut self.nesting {
+            Some(nesting) if nesting.inserted_uuids.contains(&span) => {
+                return Ok((Formula::NULL, Kind::Of(Type::Uuid)));
+            }
             Some(nesting) => now = nesting.now(),
             None => self.require_generated_values(span)?,
         }

@@ -7,6 +7,7 @@ mod scope;
 mod set;
 mod subquery;
 mod window;
+mod write;
 
 use std::mem;
 use std::sync::Arc;
@@ -42,6 +43,8 @@ pub struct Nesting<'a> {
     windows: Arc<[(Name, Over)]>,
     /// The name of the column of each subquery that stands for a value.
     subquery_headings: Vec<(Span, String)>,
+    /// Where an INSERT selects `gen_random_uuid()` as a whole value.
+    pub inserted_uuids: Vec<Span>,
 }
 
 type Headed = (Relation, Vec<Heading>);
@@ -66,7 +69,15 @@ impl Nesting<'_> {
 
 impl<'a> Binder<'a> {
     #[inline(never)]
-    pub(super) fn compound(mut self, select: &Select, catalogue: &'a Catalogue) -> Checked<Plan> {
+    pub(super) fn compound(self, select: &Select, catalogue: &'a Catalogue) -> Checked<Plan> {
+        self.compound_of(catalogue, &mut |this| this.query(select))
+    }
+
+    fn compound_of(
+        mut self,
+        catalogue: &'a Catalogue,
+        bind: &mut dyn FnMut(&mut Self) -> Checked<Bound>,
+    ) -> Checked<Plan> {
         let (mentions, sources, common, common_names, scope, windows, subquery_headings) = Default::default();
         let as_of = Moment::Now;
         self.nesting = Some(Box::new(Nesting {
@@ -81,8 +92,9 @@ impl<'a> Binder<'a> {
             scope,
             windows,
             subquery_headings,
+            inserted_uuids: Vec::new(),
         }));
-        let Bound { relation: root, headings, .. } = self.query(select)?;
+        let Bound { relation: root, headings, .. } = bind(&mut self)?;
         self.nesting().mentions.check()?;
         let Nesting { as_of, uses_now, sources, common, .. } = *self.nesting.take().expect("it was set above");
         if let Relation::Select(block) = &root

@@ -10,60 +10,64 @@ use super::value::{Typed, column_value};
 use super::{Binder, find_columns, find_stored_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::pushdown::for_servers;
-use crate::syntax::{Assigned, Delete, Expr, Form, Insert, Name, Update};
+use crate::syntax::{Assigned, Delete, Expr, Form, Insert, Name, Target, Update};
 use crate::{Formula, Kind, Operand, grammar};
 
 impl<'a> Binder<'a> {
-    pub(super) fn insert(mut self, insert: &Insert, catalogue: &Catalogue) -> Checked<Statement> {
-        let (id, table) = writable(catalogue, &insert.table)?;
-        let columns: Vec<usize> = match &insert.columns {
-            Some(names) => find_columns(table, names)?.iter().map(|column| column.index() - ColumnId::HIDDEN).collect(),
-            None => (0..table.declared().len()).collect(),
-        };
+    /// The rows of an INSERT with VALUES. `other` gives what stands in a row for a value that is not constant, given its row,
+    /// its column and the error.
+    pub(super) fn inserted_rows<'i>(
+        &mut self,
+        insert: &'i Insert,
+        table: &Table,
+        other: &mut dyn FnMut(usize, ColumnId, &'i Expr, Mistake) -> Checked<Value>,
+    ) -> Checked<Vec<Vec<Value>>> {
+        let columns = inserted_columns(insert, table)?;
         let mut rows = Vec::with_capacity(insert.rows.len());
         let mut begins_with_integer = vec![false; table.declared().len()];
         for (&column, value) in columns.iter().zip(&insert.rows[0].0) {
             begins_with_integer[column] = matches!(value, Assigned::Value(Expr { form: Form::Integer(_), .. }));
         }
         for (values, span) in &insert.rows {
-            // Without a list of columns, the last ones may be left to their defaults.
-            let wanted =
-                if insert.columns.is_some() { columns.len() } else { columns.len().min(insert.rows[0].0.len()) };
-            if values.len() != wanted {
-                let problem = format!("this row has {} values for {wanted} columns", values.len());
-                let kind =
-                    if values.len() > table.declared().len() { ErrorKind::TooManyValues } else { ErrorKind::Syntax };
-                return Err(span.mistake(problem, "give one value for each column").of(kind));
-            }
+            let first = insert.rows[0].0.len();
+            check_width(insert, table, values.len(), first, *span)?;
             let mut given = vec![None; table.declared().len()];
             columns.iter().zip(values).for_each(|(&column, value)| given[column] = Some(value));
-            let row =
-                table.declared().iter().zip(given).zip(&begins_with_integer).map(|((column, given), &is_integer)| {
-                    // The first row has shown that the column is given in unix seconds, though some may read as dates.
-                    let is_in_seconds =
-                        is_integer && !rows.is_empty() && column.kind.is_time() && column.kind != Type::Date;
-                    let value = match given {
-                        Some(Assigned::Value(value)) if column.is_identity() => {
-                            return Err(chosen_identity(column, value.span));
-                        }
-                        Some(Assigned::Value(Expr { form: Form::Integer(seconds), span })) if is_in_seconds => {
-                            self.fitting(&Operand::Int(*seconds), column, *span)
-                        }
-                        Some(Assigned::Value(value)) => self.stored(value, column),
-                        Some(Assigned::Default(span)) => default_of(column, *span),
-                        None => default_of(column, *span),
-                    }?;
-                    self.check_zone_of(&value, column, *span).map(|()| value)
-                });
-            rows.push(row.collect::<Checked<_>>()?);
+            let row = table.declared().iter().zip(given).enumerate().map(|(place, (column, given))| {
+                // The first row has shown that the column is given in unix seconds, though some may read as dates.
+                let is_in_seconds = begins_with_integer[place]
+                    && !rows.is_empty()
+                    && column.kind.is_time()
+                    && column.kind != Type::Date;
+                let value = match given {
+                    Some(Assigned::Value(value)) if column.is_identity() => {
+                        return Err(chosen_identity(column, value.span));
+                    }
+                    Some(Assigned::Value(Expr { form: Form::Integer(seconds), span })) if is_in_seconds => {
+                        self.fitting(&Operand::Int(*seconds), column, *span)
+                    }
+                    Some(Assigned::Value(value)) => self.stored(value, column).or_else(|mistake| {
+                        self.depth = 0;
+                        other(rows.len(), ColumnId((ColumnId::HIDDEN + place) as u8), value, mistake)
+                    }),
+                    _ => default_of(column, given.map_or(*span, Assigned::span)),
+                }?;
+                self.check_zone_of(&value, column, *span).map(|()| value)
+            });
+            let row = row.collect::<Checked<_>>()?;
+            rows.push(row);
         }
+        Ok(rows)
+    }
+
+    pub(super) fn insert(mut self, insert: &Insert, catalogue: &Catalogue) -> Checked<Statement> {
+        let (id, table) = writable(catalogue, &insert.table)?;
+        let rows = self.inserted_rows(insert, table, &mut |_, _, _, mistake| Err(mistake))?;
         Ok(Statement::Insert { table: id, rows })
     }
 
-    pub(super) fn update(mut self, update: &Update, catalogue: &'a Catalogue) -> Checked<Statement> {
-        let (id, table) = writable(catalogue, &update.table)?;
-        self.see(&table.name, table);
-        let condition = self.filter(update.filter.as_ref())?;
+    pub(super) fn update(mut self, update: &'a Update, catalogue: &'a Catalogue) -> Checked<Statement> {
+        let (id, table, condition) = self.target(&update.target, catalogue)?;
         self.knows_time = true;
         let columns = find_columns(table, update.set.iter().map(|(name, _)| name))?;
         let set = columns
@@ -74,10 +78,19 @@ impl<'a> Binder<'a> {
     }
 
     #[inline(never)]
-    pub(super) fn delete(mut self, delete: &Delete, catalogue: &'a Catalogue) -> Checked<Statement> {
-        let (id, table) = writable(catalogue, &delete.table)?;
-        self.see(&table.name, table);
-        Ok(Statement::Delete { table: id, condition: self.filter(delete.filter.as_ref())? })
+    pub(super) fn delete(mut self, delete: &'a Delete, catalogue: &'a Catalogue) -> Checked<Statement> {
+        self.target(&delete.target, catalogue).map(|(table, _, condition)| Statement::Delete { table, condition })
+    }
+
+    /// Makes the table visible, and binds the WHERE.
+    pub(super) fn target(
+        &mut self,
+        target: &'a Target,
+        catalogue: &'a Catalogue,
+    ) -> Checked<(TableId, &'a Table, Condition)> {
+        let (id, table) = writable(catalogue, &target.table)?;
+        self.see(&target.called.text, table);
+        Ok((id, table, self.filter(target.rows.filter.as_ref())?))
     }
 
     pub(super) fn grant(mut self, key: &Expr, name: &Expr, proof: &Expr) -> Checked<Statement> {
@@ -145,7 +158,7 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn assigned(&mut self, assigned: &Assigned, column: &Column) -> Checked<Expression> {
-        let (Assigned::Default(span) | Assigned::Value(Expr { span, .. })) = assigned;
+        let span = &assigned.span();
         let typed = match assigned {
             _ if column.is_identity() => return Err(chosen_identity(column, *span)),
             Assigned::Default(_) if !column.has_generated_default() => {
@@ -156,6 +169,7 @@ impl<'a> Binder<'a> {
                 column_value(ColumnId::NOW.index(), &Type::NOW)
             }
             Assigned::Default(_) => self.generated("gen_random_uuid", *span)?,
+            Assigned::Selected { .. } => return Err(beyond_servers(*span)),
             Assigned::Value(expr) => self.convertible(expr, &Kind::of(&column.kind))?,
         };
         let formula = for_column(typed, column);
@@ -211,7 +225,26 @@ pub fn misfit(kind: &Type) -> ErrorKind {
     }
 }
 
-fn writable<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
+/// The places among the declared columns of those that an INSERT names.
+pub(super) fn inserted_columns(insert: &Insert, table: &Table) -> Checked<Vec<usize>> {
+    Ok(match &insert.columns {
+        Some(names) => find_columns(table, names)?.iter().map(|column| column.index() - ColumnId::HIDDEN).collect(),
+        None => (0..table.declared().len()).collect(),
+    })
+}
+
+/// Without a list of columns, the last ones may be left to their defaults, if the `first` row has left as many.
+pub(super) fn check_width(insert: &Insert, table: &Table, values: usize, first: usize, span: Span) -> Checked<()> {
+    let wanted = insert.columns.as_ref().map_or(table.declared().len().min(first), Vec::len);
+    if values != wanted {
+        let problem = format!("this row has {values} values for {wanted} columns");
+        let kind = if values > table.declared().len() { ErrorKind::TooManyValues } else { ErrorKind::Syntax };
+        return Err(span.mistake(problem, "give one value for each column").of(kind));
+    }
+    Ok(())
+}
+
+pub(super) fn writable<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
     let (id, table) = find_stored_table(catalogue, name)?;
     if table.rules.iter().any(|rule| rule.kind == RuleKind::System) {
         return Err(name
@@ -222,7 +255,7 @@ fn writable<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a 
     Ok((id, table))
 }
 
-fn default_of(column: &Column, span: Span) -> Checked<Value> {
+pub(super) fn default_of(column: &Column, span: Span) -> Checked<Value> {
     if column.default == Value::Null && !column.nullable {
         return Err(span
             .mistake(format!("`{}` has no default and may not be NULL", column.name), "give it a value")
@@ -231,7 +264,7 @@ fn default_of(column: &Column, span: Span) -> Checked<Value> {
     Ok(column.default.clone())
 }
 
-fn chosen_identity(column: &Column, span: Span) -> Mistake {
+pub(super) fn chosen_identity(column: &Column, span: Span) -> Mistake {
     let problem = format!("validators generate `{}`, so that no member can take another's id", column.name);
     span.mistake(problem, "leave the column out, or insert DEFAULT").of(ErrorKind::Forbidden)
 }

@@ -1,69 +1,103 @@
-//! `ON CONFLICT` and `RETURNING`, which turn a write into a [`WritePlan`].
+//! Chooses how a write is worked out, and binds `ON CONFLICT` and `RETURNING`, which turn a write into a [`WritePlan`].
 
 use troth_model::{Catalogue, Column, ColumnId, Expression, Rule, RuleKind, Statement, Table, Value};
 
+use super::value::Typed;
 use super::{Binder, find_columns, find_stored_table};
-use crate::error::{Checked, ErrorKind, Span, one_of};
-use crate::syntax::{self, Assigned, ConflictTarget, Item, Name};
-use crate::write_plan::{Assignment, DoUpdate, OnConflict};
+use crate::error::{Checked, ErrorKind, Mistake, Span, one_of};
+use crate::syntax::{self, Assigned, ConflictTarget, Delete, Insert, Item, Name, Update};
+use crate::write_plan::{Assignment, DoUpdate, OnConflict, Source};
 use crate::{Command, Formula, Kind, Plan, WritePlan, pushdown};
 
 impl<'a> Binder<'a> {
     /// An INSERT, an UPDATE or a DELETE. It stays a function so that crates/wasm/deferred.txt can name it.
     #[inline(never)]
-    pub(super) fn write(mut self, written: &'a syntax::Statement, catalogue: &'a Catalogue) -> Checked<Command> {
-        // A parameter takes the first type that it meets, and PostgreSQL reads WHERE and RETURNING before SET.
-        if let (syntax::Statement::Update(update), Some(_)) = (written, self.unbound)
-            && !update.returning.is_empty()
-        {
-            let (mut first, (_, table)) = (self.blank(), find_stored_table(catalogue, &update.table)?);
-            first.see(&table.name, table);
-            first.filter(update.filter.as_ref())?;
-            first.returning(&update.returning)?;
-        }
-        let (statement, name, alias, conflict, returning) = match written {
-            syntax::Statement::Insert(it) => {
-                (self.blank().insert(it, catalogue)?, &it.table, &it.alias, &it.on_conflict, &it.returning)
-            }
-            syntax::Statement::Update(it) => {
-                (self.blank().update(it, catalogue)?, &it.table, &None, &None, &it.returning)
-            }
-            syntax::Statement::Delete(it) => {
-                (self.blank().delete(it, catalogue)?, &it.table, &None, &None, &it.returning)
+    pub(super) fn write(self, written: &'a syntax::Statement, catalogue: &'a Catalogue) -> Checked<Command> {
+        let has_query = match written {
+            syntax::Statement::Insert(insert) => !insert.with.is_empty() || insert.query.is_some(),
+            syntax::Statement::Update(Update { target, .. }) | syntax::Statement::Delete(Delete { target, .. }) => {
+                !target.rows.with.is_empty() || !target.rows.joins.is_empty()
             }
             _ => unreachable!("no other statement writes rows"),
         };
-        if conflict.is_none() && returning.is_empty() {
+        let declared = self.unbound.cloned();
+        match (!has_query).then(|| self.write_for_validators(written, catalogue)) {
+            Some(Ok(command)) => return Ok(command),
+            Some(Err(mistake)) if !needs_query(&mistake) => return Err(mistake),
+            _ => self.unbound.into_iter().zip(declared).for_each(|(unbound, declared)| unbound.reset_to(&declared)),
+        }
+        match written {
+            syntax::Statement::Insert(insert) => self.computed_insert(insert, catalogue),
+            syntax::Statement::Update(it) => self.computed_replacement(&it.target, &it.set, &it.returning, catalogue),
+            syntax::Statement::Delete(it) => self.computed_replacement(&it.target, &[], &it.returning, catalogue),
+            _ => unreachable!("no other statement writes rows"),
+        }
+    }
+
+    /// A write whose values and condition validators can evaluate.
+    fn write_for_validators(&self, written: &'a syntax::Statement, catalogue: &'a Catalogue) -> Checked<Command> {
+        let (statement, target, returning) = match written {
+            syntax::Statement::Insert(insert) => {
+                return self.finish_insert(insert, self.blank().insert(insert, catalogue)?, None, catalogue);
+            }
+            syntax::Statement::Update(update) => {
+                // A parameter takes the first type that it meets, and PostgreSQL reads WHERE and RETURNING before SET.
+                if self.unbound.is_some() && !update.returning.is_empty() {
+                    let mut first = self.blank();
+                    first.target(&update.target, catalogue)?;
+                    first.returning(&update.returning)?;
+                }
+                (self.blank().update(update, catalogue)?, &update.target, &update.returning)
+            }
+            syntax::Statement::Delete(it) => (self.blank().delete(it, catalogue)?, &it.target, &it.returning),
+            _ => unreachable!("no other statement writes rows"),
+        };
+        if returning.is_empty() {
             return Ok(Command::Write(vec![statement]));
         }
-        let ((table_id, table), called) = (find_stored_table(catalogue, name)?, alias.as_ref().unwrap_or(name));
-        let on_conflict = match (conflict, &statement) {
+        let (table_id, table) = find_stored_table(catalogue, &target.table)?;
+        self.with_returning(WritePlan::new(table_id, table, statement), &target.called, table, returning)
+    }
+
+    /// Binds the clauses that follow the rows of an INSERT.
+    pub(super) fn finish_insert(
+        &self,
+        insert: &'a Insert,
+        statement: Statement,
+        source: Option<Source>,
+        catalogue: &'a Catalogue,
+    ) -> Checked<Command> {
+        if insert.on_conflict.is_none() && insert.returning.is_empty() && source.is_none() {
+            return Ok(Command::Write(vec![statement]));
+        }
+        let (table_id, table) = find_stored_table(catalogue, &insert.table)?;
+        let called = insert.alias.as_ref().unwrap_or(&insert.table);
+        let on_conflict = match (&insert.on_conflict, &statement) {
             (Some(conflict), Statement::Insert { rows, .. }) => Some(self.on_conflict(conflict, called, table, rows)?),
             _ => None,
         };
-        self.see(&called.text, table);
-        let Plan { headings, outputs, .. } = self.returning(returning)?;
-        let labels_as_text = self.labels_as_text.map(|noted| noted.borrow().clone()).unwrap_or_default();
-        let plan = WritePlan {
-            table_id,
-            table: table.clone(),
-            statement,
-            on_conflict,
-            headings,
-            outputs,
-            labels_as_text,
-            provenance: None,
-            is_for_effect: false,
-            foreseen_block: None,
-        };
-        if !pushdown::fits_in_request(&plan.read()) {
-            let problem = "this write names too many rows to read them first";
-            return Err(name.span.mistake(problem, "send it as several statements").of(ErrorKind::TooComplex));
-        }
-        Ok(Command::PlannedWrite(plan.into()))
+        let plan = WritePlan { on_conflict, source, ..WritePlan::new(table_id, table, statement) };
+        self.with_returning(plan, called, table, &insert.returning)
     }
 
-    fn returning(&mut self, items: &[Item]) -> Checked<Plan> {
+    fn with_returning(&self, plan: WritePlan, called: &'a Name, table: &'a Table, items: &[Item]) -> Checked<Command> {
+        let mut binder = self.blank();
+        binder.see(&called.text, table);
+        let Plan { headings, outputs, .. } = binder.returning(items)?;
+        let plan = WritePlan { headings, outputs, ..plan };
+        if plan.source.is_none() && !pushdown::fits_in_request(&plan.read()) {
+            let problem = "this write names too many rows to read them first";
+            return Err(called.span.mistake(problem, "send it as several statements").of(ErrorKind::TooComplex));
+        }
+        Ok(self.planned(plan))
+    }
+
+    pub(super) fn planned(&self, plan: WritePlan) -> Command {
+        let labels_as_text = self.labels_as_text.map(|noted| noted.borrow().clone()).unwrap_or_default();
+        Command::PlannedWrite(WritePlan { labels_as_text, ..plan }.into())
+    }
+
+    pub(super) fn returning(&mut self, items: &[Item]) -> Checked<Plan> {
         let mut plan = Plan::EMPTY;
         for item in items {
             if let Item::Value { value, .. } = item
@@ -153,15 +187,23 @@ impl<'a> Binder<'a> {
         match assigned {
             Assigned::Value(expr) if !column.is_identity() => {
                 let typed = self.convertible(expr, &Kind::of(&column.kind));
-                Some(typed.map(|typed| {
-                    let mut value = super::write::for_column(typed, column);
-                    check_periods(&mut value);
-                    value
-                }))
+                Some(typed.map(|typed| computed_for(typed, column)))
             }
             _ => None,
         }
     }
+}
+
+/// Whether a part of a write that has failed with `mistake` may be something that a query can compute.
+pub(super) fn needs_query(mistake: &Mistake) -> bool {
+    matches!(mistake.kind(), ErrorKind::Unsupported | ErrorKind::UnknownFunction)
+}
+
+/// The formula by which a client computes a value for `column`.
+pub(super) fn computed_for(typed: Typed, column: &Column) -> Formula {
+    let mut value = super::write::for_column(typed, column);
+    check_periods(&mut value);
+    value
 }
 
 /// A period would clamp a time that is beyond the calendar, and that must not be stored.

@@ -5,8 +5,10 @@ use winnow::combinator::{alt, opt, preceded};
 
 use super::boundary::ends_in_keyword;
 use super::expression::{nested, sum, value};
-use super::query::{is_at_subquery, subquery};
-use super::{Input, Parsed, bracketed, column_names, eat, is_at, list, name, need, next, since, symbol, table_name};
+use super::query::{is_at_locking, is_at_subquery, subquery};
+use super::{
+    Input, Parsed, Stop, bracketed, column_names, eat, is_at, list, name, need, next, since, symbol, table_name,
+};
 use crate::Dialect;
 use crate::syntax::{Join, JoinKind, Name, On, Origin, Source, SystemTime};
 
@@ -79,7 +81,7 @@ fn join(input: &mut Input) -> Parsed<Join> {
     Ok(Join { kind, source, on })
 }
 
-fn alias(input: &mut Input) -> Parsed<Option<Name>> {
+pub fn alias(input: &mut Input) -> Parsed<Option<Name>> {
     let alias = opt(alt((preceded("as", need(name, "a name, in double quotes if it is a keyword")), name)))
         .parse_next(input)?;
     checked_alias(input, alias)
@@ -99,6 +101,9 @@ pub fn checked_alias(input: &Input, alias: Option<Name>) -> Parsed<Option<Name>>
 }
 
 fn system_time(input: &mut Input) -> Parsed<SystemTime> {
+    if is_at_locking(input) {
+        return Err(Stop::Miss);
+    }
     let as_of = || {
         let moment = alt((preceded("height", sum).map(SystemTime::AsOfHeight), sum.map(SystemTime::AsOfTime)));
         preceded(("as", "of"), moment)

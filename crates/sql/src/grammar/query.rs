@@ -8,12 +8,14 @@ use super::{
     Input, Parsed, Stop, bracketed, call, column_names, eat, from, is_at, keyword, label, list, name, need, next,
     since, symbol,
 };
+use crate::Dialect;
 use crate::error::Span;
 use crate::relation::{SetKind, SetOperator};
 use crate::syntax::{CommonTable, Expr, Form, Item, Order, Origin, Select, Source};
 
 /// What can follow a query in brackets, if that is a part of a larger query.
-const CONTINUATIONS: [&str; 8] = ["union", "except", "intersect", "order", "limit", "offset", "fetch", ")"];
+pub const CONTINUATIONS: [&str; 8] = ["union", "except", "intersect", "order", "limit", "offset", "fetch", ")"];
+const WRITES: [&str; 3] = ["insert", "update", "delete"];
 
 pub fn query(input: &mut Input) -> Parsed<Select> {
     let start = next(input).span;
@@ -64,6 +66,9 @@ fn unusual_query(input: &mut Input) -> Parsed<Select> {
         return Err(Stop::Miss);
     }
     let with = opt(preceded("with", common_tables)).parse_next(input)?.unwrap_or_default();
+    if is_at(input, &WRITES) {
+        return Err(Stop::Miss);
+    }
     let first = term(input)?;
     let mut select = set_operations(input, first)?;
     // These may follow a query in brackets that has clauses of its own.
@@ -80,11 +85,15 @@ fn unusual_query(input: &mut Input) -> Parsed<Select> {
     Ok(Select { span: since(start, input), ..select })
 }
 
-fn common_tables(input: &mut Input) -> Parsed<Vec<CommonTable>> {
+pub fn common_tables(input: &mut Input) -> Parsed<Vec<CommonTable>> {
     let may_recurse = eat(input, "recursive");
     list(|input: &mut Input| {
         let (name, columns, ()) = (need(name, "a name"), opt(column_names), symbol("AS")).parse_next(input)?;
         opt::<_, _, Stop, _>((opt("not"), "materialized")).parse_next(input)?;
+        if let Some(word) = input.input.get(1).filter(|word| WRITES.iter().any(|write| *word == write)) {
+            let hint = "run it as a statement of its own, in the same transaction";
+            return Err(word.span.unsupported("a query of WITH cannot write", hint).into());
+        }
         Ok(CommonTable { name, columns: columns.unwrap_or_default(), query: *subquery(input)?, may_recurse })
     })
     .parse_next(input)
@@ -156,14 +165,42 @@ fn order_and_page(input: &mut Input, select: &mut Select) -> Parsed<()> {
     if *next(input) == "order" {
         select.order_by = order_by(input)?;
     }
-    // LIMIT and OFFSET may come in either order.
+    // LIMIT and OFFSET may come in either order, and the locking clauses before or after them.
+    if is_at_locking(input) {
+        locking(input, select)?;
+    }
     offset(input, select)?;
     if eat(input, "limit") {
         select.limit = if eat(input, "all") { None } else { Some(sum(input)?) };
     } else if eat(input, "fetch") {
         select.limit = Some(fetch(input)?);
     }
-    offset(input, select)
+    offset(input, select)?;
+    if is_at_locking(input) { locking(input, select) } else { Ok(()) }
+}
+
+pub fn is_at_locking(input: &Input) -> bool {
+    *next(input) == "for"
+        && input.state.dialect >= Dialect::V5
+        && input.input.get(1).is_some_and(|word| *word != "system_time")
+}
+
+/// `FOR UPDATE` and its like change nothing. No row is ever locked, and a transaction aborts if a row that it has read changes.
+#[inline(never)]
+fn locking(input: &mut Input, select: &Select) -> Parsed<()> {
+    let start = next(input).span;
+    while eat(input, "for") {
+        let strength = alt(((opt(("no", "key")), "update").void(), (opt("key"), "share").void()));
+        need(strength, "UPDATE, SHARE or SYSTEM_TIME").parse_next(input)?;
+        opt(preceded("of", need(list(name), "the names of tables"))).parse_next(input)?;
+        opt::<_, _, Stop, _>(alt(("nowait".void(), ("skip", "locked").void()))).parse_next(input)?;
+    }
+    let is_set = matches!(select.from, Some(Source { origin: Origin::Set(..), .. }));
+    if is_set || select.distinct || !select.distinct_on.is_empty() || !select.group_by.is_empty() {
+        let problem = "the rows of DISTINCT, GROUP BY or a set operation cannot be locked";
+        return Err(since(start, input).unsupported(problem, "drop this clause").into());
+    }
+    Ok(())
 }
 
 fn offset(input: &mut Input, select: &mut Select) -> Parsed<()> {

@@ -1,4 +1,4 @@
-//! Writes, and the words that begin and end a transaction.
+//! Statements on keys, and the words that begin and end a transaction.
 
 use winnow::Parser;
 use winnow::combinator::{alt, opt, preceded};
@@ -6,13 +6,12 @@ use winnow::combinator::{alt, opt, preceded};
 use super::expression::{sum, value};
 use super::from::checked_alias;
 use super::governance::{governance, revoked_vote};
-use super::query::{filter, item, query};
+use super::query::query;
 use super::scope::{alter_key, scope};
-use super::{
-    Input, Parsed, bracketed, column_name, column_names, eat, list, name, need, next, since, symbol, table_name,
-};
+use super::write::write;
+use super::{Input, Parsed, eat, list, name, need, symbol};
 use crate::SavepointAction;
-use crate::syntax::{Assigned, ConflictTarget, Delete, Insert, Item, Name, OnConflict, Statement, Update};
+use crate::syntax::Statement;
 
 pub fn statement(input: &mut Input) -> Parsed<Statement> {
     alt((query.map(Box::new).map(Statement::Select), other_than_select)).parse_next(input)
@@ -24,9 +23,7 @@ fn other_than_select(input: &mut Input) -> Parsed<Statement> {
     let noise = || opt(alt(("transaction", "work")));
     alt((
         preceded("explain", need(query, "SELECT")).map(Box::new).map(Statement::Explain),
-        insert.map(Statement::Insert),
-        update.map(Statement::Update),
-        delete.map(Statement::Delete),
+        write,
         alt((
             preceded("assert", value).map(Statement::Assert),
             grant,
@@ -71,63 +68,6 @@ fn transaction_modes(input: &mut Input) -> Parsed<Statement> {
             None => return Ok(Statement::Begin { is_read_only }),
         }
     }
-}
-
-fn insert(input: &mut Input) -> Parsed<Insert> {
-    let table = preceded(("insert", symbol("INTO")), table_name).parse_next(input)?;
-    let alias = opt(preceded("as", need(name, "a name"))).parse_next(input)?;
-    let columns = opt(column_names).parse_next(input)?;
-    let row = |input: &mut Input| {
-        let start = next(input).span;
-        let values = need(bracketed(list(assigned)), "a row's values, in brackets").parse_next(input)?;
-        Ok((values, since(start, input)))
-    };
-    let rows = if columns.is_none() && eat(input, "default") {
-        symbol("VALUES").parse_next(input).map(|()| vec![(Vec::new(), table.span)])?
-    } else {
-        preceded(symbol("VALUES"), list(row)).parse_next(input)?
-    };
-    let on_conflict = opt(on_conflict).parse_next(input)?;
-    Ok(Insert { table, alias, columns, rows, on_conflict, returning: returning(input)? })
-}
-
-fn on_conflict(input: &mut Input) -> Parsed<OnConflict> {
-    let start = next(input).span;
-    let constraint = preceded(("on", symbol("CONSTRAINT")), need(name, "a constraint's name"));
-    let target = alt((column_names.map(ConflictTarget::Columns), constraint.map(ConflictTarget::Constraint)));
-    let target = preceded(("on", symbol("CONFLICT")), opt(target)).parse_next(input)?;
-    let span = since(start, input);
-    symbol("DO").parse_next(input)?;
-    if eat(input, "nothing") {
-        return Ok(OnConflict { target: target.unwrap_or(ConflictTarget::Any), set: Vec::new(), filter: None, span });
-    }
-    let set = preceded(need("update", "NOTHING or UPDATE"), assignments).parse_next(input)?;
-    let target =
-        target.ok_or_else(|| span.mistake("DO UPDATE needs to know the key", "write ON CONFLICT (columns)"))?;
-    Ok(OnConflict { target, set, filter: filter(input)?, span })
-}
-
-fn returning(input: &mut Input) -> Parsed<Vec<Item>> {
-    Ok(opt(preceded("returning", need(list(item), "what to return"))).parse_next(input)?.unwrap_or_default())
-}
-
-fn update(input: &mut Input) -> Parsed<Update> {
-    let table = preceded("update", table_name).parse_next(input)?;
-    Ok(Update { table, set: assignments(input)?, filter: filter(input)?, returning: returning(input)? })
-}
-
-fn assignments(input: &mut Input) -> Parsed<Vec<(Name, Assigned)>> {
-    preceded(symbol("SET"), list((column_name, preceded(symbol("="), assigned)))).parse_next(input)
-}
-
-fn assigned(input: &mut Input) -> Parsed<Assigned> {
-    let span = next(input).span;
-    if eat(input, "default") { Ok(Assigned::Default(span)) } else { value(input).map(Assigned::Value) }
-}
-
-fn delete(input: &mut Input) -> Parsed<Delete> {
-    let table = preceded(("delete", symbol("FROM")), table_name).parse_next(input)?;
-    Ok(Delete { table, filter: filter(input)?, returning: returning(input)? })
 }
 
 fn grant(input: &mut Input) -> Parsed<Statement> {

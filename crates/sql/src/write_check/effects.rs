@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use troth_model::{ColumnId, TableId, Value};
 
+use super::gaps::Gap;
 use crate::write_plan::Row;
 
 /// A set of columns, with a bit for each.
@@ -27,6 +28,9 @@ pub struct Step {
     pub sets_unforeseen: Columns,
     /// Committed rows of other tables that its check has fetched. Later writes often refer to the same ones.
     pub parents: Vec<(TableId, Row)>,
+    pub gaps: Vec<Gap>,
+    /// Whether its check has asked for the holders of keys.
+    pub has_asked: bool,
 }
 
 impl Step {

@@ -46,11 +46,11 @@ impl Key {
         while !values.is_empty() {
             let (condition, bytes_max, count) = if self.folded.is_empty() {
                 let count = self.count_in_one_query(values);
-                (self.among(&values[..count]), JOINT_KEYS_BYTES_MAX, count)
+                (keys::exactly(&self.columns, &values[..count]), JOINT_KEYS_BYTES_MAX, count)
             } else {
                 (self.holding(values[0]), JOINT_BYTES_MAX, 1)
             };
-            Fetch { table: self.table, condition, limit }.join(fetches, bytes_max);
+            Fetch { table: self.table, condition, limit, gap: None }.join(fetches, bytes_max);
             values = &values[count..];
         }
     }
@@ -69,6 +69,10 @@ impl Key {
         Condition::And(self.columns.iter().zip(value).map(part).collect())
     }
 
+    pub fn ignores_case(&self) -> bool {
+        !self.folded.is_empty()
+    }
+
     fn folding(&self, column: ColumnId) -> Option<&TextFunction> {
         self.folded.iter().find(|(folded, _)| *folded == column).map(|(_, function)| function)
     }
@@ -84,17 +88,5 @@ impl Key {
             bytes <= keys::BYTES_MAX / 2 * (1 + usize::from(leading == 0)) && parts <= PARTS_BUDGET / (leading + 3)
         });
         1 + fitting.count()
-    }
-
-    /// The list for each column leads a server to the index, and the last part rules out other combinations of their values.
-    fn among(&self, values: &[&Vec<Value>]) -> Condition {
-        if let [only] = values {
-            return self.holding(only);
-        }
-        let lists = keys::covering(&self.columns, values, 1);
-        if self.columns.len() == 1 {
-            return lists;
-        }
-        Condition::And(vec![lists, keys::covering(&self.columns, values, values.len())])
     }
 }

@@ -11,6 +11,7 @@ use troth_model::{
 };
 
 use super::effects::{Columns, Step, has};
+use super::gaps::{self, Gap};
 use super::keys::Key;
 use super::pending::{self, Lack};
 use super::{Fetch, Violation, WriteCheck, can_be_asked, row_checks, target};
@@ -65,11 +66,22 @@ impl<'a> Rehearsal<'a> {
         rehearsal
     }
 
-    /// The queries for the holders that it needs.
-    pub fn fetches(&self) -> Vec<Fetch> {
+    /// The queries for the holders that it needs. If it `uses_gaps`, those leave out the keys that are known to be free.
+    pub fn fetches(&self, uses_gaps: bool) -> Vec<Fetch> {
         let mut fetches = Vec::new();
         for (number, key) in self.keys.iter().flat_map(|key| [key; 2]).enumerate() {
-            let values = Vec::from_iter(self.wanted.keys().filter(|(own, _)| *own == number).map(|(_, value)| value));
+            let mut values =
+                Vec::from_iter(self.wanted.keys().filter(|(own, _)| *own == number).map(|(_, value)| value));
+            if uses_gaps && gaps::applies(key, self.table(key.table), &self.check.statements) {
+                let known = Vec::from_iter(self.check.effects.0.iter().flat_map(|step| &step.gaps));
+                values.retain(|value| !known.iter().any(|gap| gap.contains(key, value)));
+                if let [only] = values[..]
+                    && gaps::is_due(key, &self.check.effects)
+                {
+                    fetches.push(Gap::search(key, only));
+                    continue;
+                }
+            }
             // One more than the transaction has taken out includes one that is still there.
             let steps = self.check.effects.0.iter().map(|step| &**step).chain(&self.steps);
             let limit = || steps.filter(|step| step.table == key.table).map(|step| step.removed.len() as u64).sum();
@@ -80,8 +92,9 @@ impl<'a> Rehearsal<'a> {
 
     fn run(&mut self, statement: &Statement) {
         let Some((id, condition)) = target(statement) else { return };
-        let (removed, added, parents) = Default::default();
-        let mut step = Step { table: id, removed, added, unknown: Step::UNFORESEEN, sets_unforeseen: 0, parents };
+        let (removed, added, parents, gaps, has_asked) = Default::default();
+        let mut step =
+            Step { table: id, removed, added, unknown: Step::UNFORESEEN, sets_unforeseen: 0, parents, gaps, has_asked };
         if let Some(table) = self.catalogue.table(id).map(Table::as_enforced) {
             self.range = None;
             match row_checks::is_allowed(&table, statement) {

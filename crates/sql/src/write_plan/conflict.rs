@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use troth_model::{ColumnId, Condition, Derived, Expression, RuleKind, Statement, Table, Value, wire};
 
 use super::ordering::{self, Step};
-use super::{Row, WritePlan, admitted, reads, with_hidden};
-use crate::{ErrorKind, Formula, ValueError, bind, keys};
+use super::{Row, WritePlan, reads, with_hidden};
+use crate::{ErrorKind, Formula, ValueError, keys};
 
 /// Servers test each key that is spelt out at every node that they visit.
 const SPELT_KEYS_BYTES_MAX: usize = 2 << 10;
@@ -219,11 +219,7 @@ impl DoUpdate {
         }
         let set = self.set.iter().map(|(id, assignment)| match assignment {
             Assignment::ByValidators(expression) => Ok((*id, expression.clone())),
-            Assignment::ByClient(formula) => {
-                let column = &plan.table.columns[id.index()];
-                let value = admitted(bind::converted(&formula.evaluate(both)?, &column.kind), column)?;
-                Ok((*id, Expression::Value(value)))
-            }
+            Assignment::ByClient(formula) => Ok((*id, Expression::Value(plan.stored(&formula.evaluate(both)?, *id)?))),
         });
         set.collect::<Result<_, _>>().map(Some)
     }

@@ -21,6 +21,7 @@ impl WritePlan {
             .any(|rule| matches!(rule.kind, RuleKind::References { parent, .. } if parent == self.table_id));
         rows <= if refers_to_itself { 1 } else { Self::GUARDED_ROWS_MAX }
             && self.outputs.iter().all(|output| self.is_for_effect && !trial::may_fail_on_other_row(output))
+            && !self.has_read_tables
             && !conflict.reads(ColumnId::SINCE)
             && conflict.update.as_ref().is_none_or(|update| self.reads_only_excluded(&update.filter))
     }

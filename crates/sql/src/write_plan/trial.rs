@@ -4,7 +4,7 @@
 //! only grow, so they are tried on far later values too. An expression that passes both, and whose form shows that it cannot
 //! fail between them, is safe. Otherwise guards hold validators to the foreseen ids, and any other write is refused.
 
-use troth_model::{ColumnId, Decimal, Height, Operator, Timestamp, Transaction, Type, Value, Version};
+use troth_model::{ColumnId, Datum, Decimal, Height, Operator, Timestamp, Transaction, Type, Value, Version};
 
 use super::{Row, WritePlan, reads};
 use crate::{ErrorKind, Formula, ValueError, callee::Callee};
@@ -47,7 +47,7 @@ impl WritePlan {
     }
 
     /// Whether `RETURNING` is sure to pass only on the foreseen ids. It fails if no guard can make it sure to pass.
-    pub(super) fn needs_foreseen_ids(&self, found: &[Row], last_id: i128) -> Result<bool, ValueError> {
+    pub(super) fn needs_foreseen_ids(&self, found: &[Vec<Datum>], last_id: i128) -> Result<bool, ValueError> {
         let Some((Height(height), time)) = self.foreseen_block else { return Ok(false) };
         let later = (Height(height + u64::from(FAR_AHEAD)), time.after(2 * Transaction::LIFE_MAX));
         let passes_later = |last_id| {

@@ -2,15 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use troth_model::{ColumnId, Condition, Datum, Statement, Value, Version, Versions, sorting};
+use troth_model::{ColumnId, Condition, Datum, Height, Moment, Statement, Value, Version, Versions, sorting};
 
-use super::{OnConflict, Row, WritePlan, as_rows, with_hidden};
+use super::{Layout, OnConflict, Row, Source, WritePlan, as_rows, with_hidden};
 use crate::{Plan, ValueError};
 
 impl WritePlan {
     /// The query whose rows [`Self::returned_by_commit`] takes. The write must have been the only one to its table in the
     /// transaction that committed as `version`.
     pub fn read_of_written(&self, version: Version) -> Plan {
+        // The write has committed, so nothing that its query read had changed by the block before.
+        if self.returns_joined_values() {
+            return Plan { as_of: Moment::Height(Height(version.height().0 - 1)), ..self.read() };
+        }
         let mark = if let Statement::Delete { .. } = self.statement { ColumnId::UNTIL } else { ColumnId::SINCE };
         let marked = |column| Condition::equal(column, version.0.into());
         if self.key_changing_conflict().is_some() {
@@ -20,10 +24,17 @@ impl WritePlan {
     }
 
     pub fn returned_by_commit(&self, found: Vec<Vec<Datum>>) -> Result<Vec<Vec<Datum>>, ValueError> {
+        if self.returns_joined_values() {
+            return self.resolve_rows(found, 0, false).map(|resolved| resolved.returned);
+        }
         let mut rows = as_rows(found);
         // The statement saw each while it was live.
         rows.iter_mut().for_each(|row| row[ColumnId::UNTIL.index()] = Value::Null);
-        if let Statement::Insert { rows: proposed, .. } = &self.statement {
+        if let Some(Source { layout: Layout::Rows(_), .. }) = self.source {
+            // The rows of the query are gone, but new ids follow their order.
+            let identity = self.table.columns.iter().position(|column| column.is_identity()).unwrap_or(0);
+            sorting::sort_by(&mut rows, |a, b| a[identity].cmp(&b[identity]));
+        } else if let Statement::Insert { rows: proposed, .. } = &self.statement {
             let mut expected = Vec::from_iter(proposed.iter().map(|values| with_hidden(values)));
             if let Some(conflict) = self.key_changing_conflict() {
                 // Each replaced row has a successor, so the newest version is that of this write.
@@ -37,16 +48,31 @@ impl WritePlan {
         self.returned(&rows)
     }
 
+    /// The history has no joined values, so the query is asked again for those. That must then give what it gave before.
+    pub(crate) fn can_return_after_commit(&self) -> bool {
+        let uses_now = self.source.iter().flat_map(|source| &source.query.compound).any(|compound| compound.uses_now);
+        !self.returns_joined_values() || !(uses_now || self.unforeseeable_column().is_some())
+    }
+
+    fn returns_joined_values(&self) -> bool {
+        matches!(self.source, Some(Source { layout: Layout::Replaced { joined: 1.., .. }, .. }))
+    }
+
     /// If `DO UPDATE` assigns to the key on which rows conflict, only the replaced rows link written rows to proposed ones.
     fn key_changing_conflict(&self) -> Option<&OnConflict> {
-        self.on_conflict.as_ref().filter(|conflict| conflict.sets_an_arbiter())
+        self.on_conflict.as_ref().filter(|conflict| conflict.sets_an_arbiter() && !self.is_computed())
     }
 
     /// Programs match returned rows to inserted ones by their place. A row is recognised by the values that were given for it,
     /// or else by the key on which it conflicted. Among rows that are alike, ids rise.
     fn in_order_of(&self, proposed: &[Row], mut rows: Vec<Row>) -> Vec<Row> {
+        let mut is_computed = vec![false; self.table.columns.len()];
+        if let Some(Source { layout: Layout::Cells(cells), .. }) = &self.source {
+            cells.iter().for_each(|(_, column)| is_computed[column.index()] = true);
+        }
         let given = |row: &Row| -> Vec<usize> {
-            (ColumnId::HIDDEN..row.len()).filter(|&n| !self.table.columns[n].is_placeholder(row[n].cell())).collect()
+            let is_given = |&n: &usize| !is_computed[n] && !self.table.columns[n].is_placeholder(row[n].cell());
+            (ColumnId::HIDDEN..row.len()).filter(is_given).collect()
         };
         let arbiters = self.on_conflict.iter().flat_map(|conflict| &conflict.arbiters);
         // Each way to recognise rows is a list of columns, with the places of the proposed rows that it applies to.

@@ -2,6 +2,7 @@
 //!
 //! `TROTH_STATEMENTS` sets how many to run, and `TROTH_SEED` the first seed.
 
+mod computed_writes;
 mod letters;
 mod oracle;
 mod transactions;
@@ -41,6 +42,14 @@ fn a_constraint_fails_the_statement_that_breaks_it_as_in_postgresql() {
     let mut client = Client(chain, Session::of_writer(Writer::new(TestChain::key(1).public())));
     let (server, count) = (Server::start(), setting("TROTH_STATEMENTS", 20_000) as usize / 25);
     transactions::compare(setting("TROTH_SEED", 0), count, &mut client, &mut server.new_database());
+}
+
+#[test]
+fn writes_that_are_computed_from_queries_agree_with_postgresql() {
+    let (server, seed) = (Server::start(), setting("TROTH_SEED", 0));
+    let chain = || TestChain::new(computed_writes::TABLES);
+    computed_writes::compare(seed, false, &mut chain(), &mut server.new_database());
+    computed_writes::compare(seed, true, &mut Client(chain(), Session::default()), &mut server.new_database());
 }
 
 /// The session that the command has. The SDKs share its transactions.

@@ -213,3 +213,44 @@ fn a_check_takes_a_round_trip_for_each_table_that_it_needs_and_few_more_for_thou
     ];
     assert_eq!(round_trips(&large), [3, 1, 1, 16, 250]);
 }
+
+#[test]
+fn single_inserts_of_rising_keys_share_a_few_round_trips() {
+    let mut chain = chain();
+    assert_eq!(chain.write(1, "INSERT INTO gifts VALUES (700, 1, 'c0800')"), Ending::Committed);
+    assert_eq!(chain.write(1, "INSERT INTO pairs VALUES (1, 700)"), Ending::Committed);
+    let mut session = begin(&chain, &["SAVEPOINT a"]);
+    let inserts = (1..1000).filter(|n| ![700, 800].contains(n)).flat_map(|n| {
+        [format!("INSERT INTO gifts VALUES ({n}, 1, 'c{n:04}')"), format!("INSERT INTO pairs VALUES (1, {n})")]
+    });
+    let replies = replies_for(&chain, &mut session, inserts);
+    assert!(replies <= 30, "{replies}");
+    // These are at the end of a gap, and within one.
+    for row in
+        ["gifts VALUES (700, 1, 'x')", "gifts VALUES (800, 1, 'c0800')", "pairs VALUES (1, 700)", "pairs VALUES (1, 5)"]
+    {
+        chain.run(&mut session, "SAVEPOINT b").unwrap();
+        assert_eq!(violation(&chain, &mut session, &format!("INSERT INTO {row}")), "unique_violation");
+        chain.run(&mut session, "ROLLBACK TO b").unwrap();
+    }
+    assert_eq!(commit(&mut chain, session), Ending::Committed);
+}
+
+#[test]
+#[should_panic(expected = "WC3:")]
+fn single_inserts_of_random_keys_share_a_few_round_trips() {
+    let mut chain = chain();
+    let taken = Vec::from_iter((1..=200).map(|n| format!("({}, 0)", 2 * n))).join(", ");
+    assert_eq!(chain.write(1, &format!("INSERT INTO pairs VALUES {taken}")), Ending::Committed);
+    let inserts = (0..200).map(|n| format!("INSERT INTO pairs VALUES ({}, 0)", n * 37 % 200 * 2 + 1));
+    let replies = replies_for(&chain, &mut begin(&chain, &[]), inserts);
+    assert!(replies <= 30, "WC3: {replies} round trips");
+}
+
+fn replies_for(chain: &TestChain, session: &mut Session, writes: impl Iterator<Item = String>) -> u64 {
+    let replies = writes.map(|sql| match session.read(&sql, &[], chain.catalogue()).unwrap() {
+        Action::Read(mut reading) => chain.complete(&mut reading).map(|_| session.finish(*reading).replies).unwrap(),
+        _ => 0,
+    });
+    replies.map(|replies| replies as u64).sum()
+}

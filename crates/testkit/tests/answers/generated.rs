@@ -91,7 +91,7 @@ fn now_is_the_time_of_the_block() {
     for sql in ["UPDATE u SET at = now() + 1", "INSERT INTO u (day) VALUES ('2999-01-01')"] {
         assert!(matches!(test_chain.write(0, sql), Ending::Rejected(Reason::CheckViolation { .. })), "{sql}");
     }
-    for sql in ["SELECT gen_random_uuid() FROM u", "DELETE FROM u WHERE at < now()", "UPDATE u SET id = DEFAULT"] {
+    for sql in ["SELECT gen_random_uuid() FROM u", "UPDATE u SET id = DEFAULT"] {
         assert!(parse(sql, &[], test_chain.catalogue()).is_err(), "{sql}");
     }
 }

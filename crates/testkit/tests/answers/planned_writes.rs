@@ -418,3 +418,56 @@ fn an_upsert_that_only_the_client_can_compute_commits_on_a_hot_row() {
     let upsert = upsert_of_both("(id) DO UPDATE SET n = greatest(hot.n, excluded.n)");
     assert!(commits_after(RIVAL, &[&upsert]), "FA5: PostgreSQL would wait, and compute it again");
 }
+
+#[test]
+fn a_computed_write_aborts_just_if_what_its_query_read_has_changed() {
+    let writes = [
+        "UPDATE jars SET owner = upper(words) FROM notes WHERE notes.n = jars.id AND jars.id = 1",
+        "DELETE FROM jars WHERE id = 1 AND EXISTS (SELECT 1 FROM notes WHERE n = 1)",
+        "INSERT INTO jars (id, owner) SELECT 5, words FROM notes WHERE n = 1",
+        "INSERT INTO jars (id) SELECT n FROM notes WHERE n = 1 ON CONFLICT (id) DO UPDATE SET coins = 1",
+    ];
+    for write in writes {
+        for (other, aborts) in
+            [("UPDATE notes SET n = 3 WHERE n = 1", true), ("UPDATE notes SET n = 3 WHERE n = 2", false)]
+        {
+            let mut chain = TestChain::new(SCHEMA);
+            commit(&mut chain, 0, "INSERT INTO jars (id) VALUES (1), (2)");
+            commit(&mut chain, 0, "INSERT INTO notes (words, n) VALUES ('a', 1), ('b', 2)");
+            let mut session = begin(&chain);
+            rows(&chain, &mut session, write);
+            commit(&mut chain, 1, other);
+            let ending = end(&mut chain, session, "COMMIT").ending;
+            assert_eq!(matches!(ending, Ending::Aborted(_)), aborts, "{write} beside {other}: {ending:?}");
+        }
+    }
+}
+
+#[test]
+fn a_computed_write_returns_what_it_wrote_whatever_has_changed_since() {
+    let mut chain = TestChain::new(SCHEMA);
+    commit(&mut chain, 0, "INSERT INTO jars (id, coins) VALUES (1, 10), (2, 20)");
+    let insert = "INSERT INTO notes (words, n) SELECT 'j' || id, id FROM jars ORDER BY id DESC RETURNING id, words";
+    assert_eq!(returned(&mut chain, insert, "UPDATE jars SET shelf = 1"), "1 j2; 2 j1");
+    let update = "UPDATE jars j SET coins = coins + n FROM notes WHERE n = j.id RETURNING coins, words";
+    assert_eq!(returned(&mut chain, update, "DELETE FROM notes"), "11 j1; 22 j2");
+    let uuids = "INSERT INTO tickets SELECT gen_random_uuid(), id FROM jars RETURNING length(id::text)";
+    assert_eq!(returned(&mut chain, uuids, "DELETE FROM tickets"), "36; 36");
+}
+
+#[test]
+fn an_insert_can_bring_back_rows_of_the_past() {
+    let mut chain = TestChain::new(SCHEMA);
+    commit(&mut chain, 0, "INSERT INTO jars (id, coins) VALUES (1, 10), (2, 20)");
+    let past = chain.select("SELECT max(height(_since)) FROM jars").rows[0][0].clone();
+    commit(&mut chain, 0, "DELETE FROM jars WHERE id = 2");
+    let restore =
+        format!("INSERT INTO jars SELECT * FROM jars AS OF HEIGHT {past} ON CONFLICT DO NOTHING RETURNING id");
+    for first in ["SELECT count(*) FROM notes", &restore] {
+        let mut session = begin(&chain);
+        rows(&chain, &mut session, first);
+        rows(&chain, &mut session, &restore);
+        assert_eq!(rows(&chain, &mut session, "SELECT sum(coins) FROM jars"), "30");
+    }
+    assert_eq!(returned(&mut chain, &restore, "DELETE FROM notes"), "2");
+}

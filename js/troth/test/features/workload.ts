@@ -1,6 +1,7 @@
 // Random statements and changes of the schema. All tables draw their columns from one short list, so a new column often
 // has a name that a view or a query already uses for another. Values are few, so rows often conflict.
 
+import { computedWrite } from "./computed-writes.js";
 import { Random } from "./random.js";
 
 /** Troth lets a label pass for text in LIKE, and this has PostgreSQL do the same. */
@@ -105,6 +106,7 @@ export class Workload extends Random {
 
   write(): string {
     const table = this.#table();
+    if (this.hasNewestRules && this.below(5) === 0) return computedWrite(this, table, this.#condition(table));
     const column = this.#column(table);
     const value = AMOUNTS.includes(column) ? `${table}.${column} + 1` : this.#value(column);
     const insert = this.insert(table);

@@ -54,7 +54,7 @@ impl Binder<'_> {
         Ok(Callee::Subquery(Subquery { relation, test: Test::Any(comparison, tested.len()) }).of(parts))
     }
 
-    fn query_of_width(&mut self, select: &Select, width: usize) -> Checked<Bound> {
+    pub(super) fn query_of_width(&mut self, select: &Select, width: usize) -> Checked<Bound> {
         let bound = self.query(select)?;
         if bound.headings.len() != width {
             let problem = format!("this subquery has {} columns", bound.headings.len());

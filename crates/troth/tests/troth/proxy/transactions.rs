@@ -151,9 +151,9 @@ fn a_parameter_runs_wherever_its_value_would_as_a_literal() {
         ("text", "'day'", "DELETE FROM t WHERE date_trunc($1, at) = '2026-01-01'", "DELETE 0"),
         ("text", "'month'", "UPDATE t SET id = 1 WHERE date_trunc($1, at) = '2026-01-01'", "UPDATE 1"),
         ("interval", "'1 day'", upsert, "1"),
+        ("interval", "'1 month'", "UPDATE t SET at = at + $1", "UPDATE 1"),
         ("int", "6", "SELECT sum(id) OVER (ORDER BY id ROWS $1 PRECEDING) FROM t", "1"),
     ] {
         assert_eq!(execute(kind, value, sql).ok().lines().nth(1), Some(shown), "{sql}");
     }
-    assert!(execute("interval", "'1 month'", "UPDATE t SET at = at + $1").err.contains("servers cannot work this out"));
 }
