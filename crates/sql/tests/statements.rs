@@ -190,6 +190,9 @@ fn an_error_points_at_the_mistake_and_says_how_to_mend_it() {
         ("INSERT INTO funds VALUES (1, NULL)", "NULL", "may not be NULL"),
         ("INSERT INTO funds VALUES (1, 2) ON CONFLICT DO UPDATE SET id = 1", "ON CONFLICT", "(columns)"),
         ("UPDATE funds SET _since = 1", "_since", "declares no column"),
+        ("DELETE FROM funds WHE", "WHE", "cut off"),
+        ("DELETE FROM funds US;", "US", "cut off"),
+        ("UPDATE funds SET budget = 0 FROM entries WHCOMMIT;", "WHCOMMIT", "cut off"),
         ("DELETE FROM troth_receipts", "troth_receipts", "only the network"),
     ] {
         let error = parse(text, &[], &CATALOGUE).expect_err(text);

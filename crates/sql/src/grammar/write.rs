@@ -100,7 +100,24 @@ fn choose_rows(input: &mut Input, keyword: &str, Target { rows, .. }: &mut Targe
         rows.joins.push(Join { kind: JoinKind::Comma, source: from::source(input)?, on: On::Always });
         rows.joins.extend(from::joins(input)?);
     }
+    check_last_alias(input, rows)?;
     rows.filter = filter(input)?;
+    Ok(())
+}
+
+/// A write that is cut off within its WHERE or USING would otherwise take that for an alias, and change every row.
+fn check_last_alias(input: &Input, rows: &Select) -> Parsed<()> {
+    let source = rows.joins.last().map(|join| &join.source).or(rows.from.as_ref());
+    let mut previous = input.input.previous_tokens();
+    let (Some(word), Some(before)) = (previous.next(), previous.next()) else { return Ok(()) };
+    let text = word.text.to_ascii_lowercase();
+    if source.and_then(|source| source.alias.as_ref()).is_some_and(|alias| alias.span == word.span)
+        && *before != "as"
+        && !is_at(input, &["where", "returning"])
+        && (text.starts_with('w') || "using".starts_with(&text))
+    {
+        return Err(word.span.mistake("this alias looks like a keyword that was cut off", "write AS before it").into());
+    }
     Ok(())
 }
 

@@ -128,7 +128,7 @@ fn a_write_that_is_cut_off_at_any_letter() {
         "BEGIN;\nDELETE FROM funds;\nCOMMIT;",
         "COPY funds (id, charity, budget) FROM stdin;\n900\t1\t2500\n\\.\n",
     ] {
-        // PostgreSQL takes the start of WHERE for an alias, which a write cannot have in Troth's SQL.
+        // PostgreSQL takes the start of WHERE for an alias, and Troth refuses it.
         let has_alias = |cut: &&str| [" W", " WH", " WHE", " WHER"].iter().any(|start| cut.ends_with(start));
         for cut in prefixes(script).filter(has_alias) {
             let [troth, _] = pair.endings(STOPPING, cut);
