@@ -11,7 +11,7 @@ mod quotas;
 
 pub(crate) use parties::public_key;
 
-use crate::{Interrupt, files, lab, show};
+use crate::{Interrupt, files, lab, show, sites};
 use anyhow::{Context, Result, anyhow, ensure};
 use load::{Load, Options};
 use local::{Cluster, PEER_PORT_OFFSET};
@@ -23,7 +23,7 @@ use std::{
     time::Duration,
 };
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Network, Notice, Rules};
+use troth_model::{Catalogue, Network, Notice, Rules, Site};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::Schema;
 
@@ -104,9 +104,10 @@ struct Init {
     dir: PathBuf,
     #[arg(long, value_name = "FILE", help = parties::HELP, conflicts_with_all = ["servers", "tls", "publishers"])]
     parties: Option<PathBuf>,
-    /// Where phones reach a server, on port 7400 unless given. Its peers reach it 50 ports above. Give one for each
-    #[arg(long = "server", value_name = "HOST[:PORT]", required_unless_present = "parties", value_delimiter = ',', value_parser = addresses)]
-    servers: Vec<Addresses>,
+    /// Where phones reach a server, on port 7400 unless given. Its peers reach it 50 ports above. Give one for each,
+    /// with the name of the site whose loss would take it
+    #[arg(long = "server", value_name = "HOST[:PORT][@SITE]", required_unless_present = "parties", value_delimiter = ',', value_parser = host)]
+    servers: Vec<Host>,
     /// Where servers reach a publisher, on port 7449 unless given. Each gets a folder for `troth cluster publish`
     #[arg(long = "publisher", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = publish::address)]
     publishers: Vec<String>,
@@ -119,6 +120,9 @@ struct Init {
     #[command(flatten)]
     contents: Contents,
 }
+
+/// A server's addresses, and its site.
+type Host = (Addresses, Option<String>);
 
 /// The state at height 0.
 #[derive(clap::Args)]
@@ -181,7 +185,14 @@ fn up(
         let notice = contents.notice.unwrap_or(publish::LOCAL_NOTICE_SECONDS);
         let mut publishers = publish::loopback(port.unwrap_or(PORT), voters.len() + mirrors.len() + liars.len());
         publishers.retain(|_| notice > 0);
-        found(dir, voters, &Extras { mirrors, tls: *tls, publishers }, contents, notice, interrupt)?;
+        found(
+            dir,
+            voters,
+            &Extras { mirrors, tls: *tls, publishers, ..Extras::default() },
+            contents,
+            notice,
+            interrupt,
+        )?;
     } else if servers.or(*mirrors).is_some()
         || port.is_some()
         || *tls
@@ -230,10 +241,17 @@ fn init(Init { dir, parties, servers, publishers, tls, contents }: Init, interru
         return parties::found(&dir, &file, &contents, interrupt);
     }
     let notice = contents.notice_with(publishers.len());
-    describe(
-        &dir,
-        &found(&dir, servers, &Extras { mirrors: Vec::new(), tls, publishers }, &contents, notice, interrupt)?,
-    )
+    let (servers, sites) = servers.into_iter().unzip();
+    let extras = Extras { mirrors: Vec::new(), tls, publishers, sites };
+    let network = found(&dir, servers, &extras, &contents, notice, interrupt)?;
+    warn_of_sites(&extras.sites);
+    describe(&dir, &network)
+}
+
+fn warn_of_sites<'a>(sites: impl IntoIterator<Item = &'a Option<String>>) {
+    if let Some(warning) = sites::warning(sites.into_iter().map(Option::as_deref)) {
+        show::note(&format!("Warning: {warning}"));
+    }
 }
 
 /// Says what to do with a network that was founded for separate machines.
@@ -368,6 +386,12 @@ fn default_catalogue_without_names() -> Result<Catalogue> {
     let mut schema = Schema::with_rules(Rules::V2);
     schema.read(DEFAULT_TABLES)?;
     Ok(schema.finish().with_quotas_and_governance())
+}
+
+fn host(text: &str) -> Result<Host> {
+    let (address, site) = text.split_once('@').map_or((text, None), |(address, site)| (address, Some(site)));
+    site.map(Site::check_name).transpose()?;
+    Ok((addresses(address)?, site.map(String::from)))
 }
 
 pub fn addresses(text: &str) -> Result<Addresses> {

@@ -12,6 +12,7 @@ mod outcome;
 mod proposal;
 mod proxy;
 mod serve;
+mod sites;
 mod sql;
 mod status;
 pub mod verify;

@@ -117,6 +117,7 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
         file::save(path, &entry.proposal, &reader.catalogue)?;
     }
     let (is_open, later) = (entry.status == Status::Open, reader.later_edits(&entry)?);
+    let warning = reader.warning_of_sites(&entry)?;
     if format == Format::Json {
         let approval =
             |one: &fetch::Approved| json!({"member": one.member, "key": one.key, "at": one.at, "counts": one.counts});
@@ -131,14 +132,16 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
             "member": entry.proposal.member,
             "expires_at": entry.proposal.expires_at,
             "changes": words::changes(&entry.proposal, &reader.catalogue, &later),
+            "warnings": warning.as_slice(),
             "needed": is_open.then_some(reader.needed),
             "approvals": Vec::from_iter(entry.approvals.iter().map(approval)),
         });
         return Ok(writeln!(io::stdout(), "{line}")?);
     }
     let text = format!(
-        "{}\n{}",
+        "{}\n{}{}",
         words::proposal(id, &entry.proposal, &reader.catalogue, &later),
+        warning.as_deref().map(words::warning).unwrap_or_default(),
         words::status(&entry, reader.needed)
     );
     if format == Format::Csv { writeln!(io::stderr(), "{text}") } else { writeln!(io::stdout(), "{text}") }?;
@@ -152,18 +155,20 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
 
 fn sign(connect: &connect::Args, id: Hash, key: &Path, from: Option<&Path>) -> Result<()> {
     let key = files::key(key)?;
-    let (proposal, catalogue) = match from {
-        Some(path) => file::load(path, connect.network()?.id, id)?,
+    let ((proposal, catalogue), warning) = match from {
+        Some(path) => (file::load(path, connect.network()?.id, id)?, None),
         None => {
             let mut reader = Reader::connect(connect)?;
             let entry = reader.one(id)?;
             ensure!(entry.status == Status::Open, "proposal {id} is {}, so it cannot be approved", entry.status.name());
             ensure!(reader.is_own_key(key.public())?, "only a member's own key can approve, and this is not one");
-            (entry.proposal, Catalogue::clone(&reader.catalogue))
+            let warning = reader.warning_of_sites(&entry)?;
+            ((entry.proposal, Catalogue::clone(&reader.catalogue)), warning)
         }
     };
     let approval = Approval::new(&key, id);
     writeln!(io::stderr(), "{}", words::proposal(id, &proposal, &catalogue, &[]))?;
+    write!(io::stderr(), "{}", warning.as_deref().map(words::warning).unwrap_or_default())?;
     show::note(&format!(
         "Nothing has been sent. Pass the approval on only if you agree. Any member can then run: APPROVE '{id}' SIGNED BY '{approval}';"
     ));

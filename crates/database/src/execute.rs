@@ -26,6 +26,7 @@ pub(crate) mod rules;
 mod scope;
 pub(crate) mod search;
 mod servers;
+mod sites;
 mod statement;
 pub(crate) mod tables;
 mod votes;

@@ -22,7 +22,7 @@ use intake::{Intake, Runs};
 use sizes::Sizes;
 use std::{collections::BTreeSet, io, path::Path, sync::Arc};
 use troth_model::{
-    Capacity, Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, Reason, TableId, Value, Version,
+    Capacity, Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, Reason, Site, TableId, Value, Version,
     row::{self, Cells},
     system::keys,
     wire::Reader,
@@ -130,6 +130,12 @@ impl StateBuilder {
         }
         self.add_new(table, &capacity::row_of(Version::new(self.height, 0), stated))?;
         self.add_quotas(quota_of)
+    }
+
+    pub fn add_site(&mut self, site: &Site) -> Result<(), StateBuilderError> {
+        let too_old = || StateBuilderError::Rule("sites need version 4 of the rules".into());
+        Site::check_name(&site.name)?;
+        self.add_new(self.schema.sites.ok_or_else(too_old)?, &site.to_row(Version::default()))
     }
 
     /// `values` are the declared columns. Rules between rows are checked by [`Self::finish`].

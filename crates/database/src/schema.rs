@@ -3,7 +3,7 @@
 use crate::price::Price;
 use troth_model::{
     Catalogue, Era, RuleKind, Table, TableId, TrieId,
-    system::{approvals, capacity, epochs, jobs, key_scopes, members, proposals, quotas, servers},
+    system::{approvals, capacity, epochs, jobs, key_scopes, members, proposals, quotas, servers, sites},
 };
 use troth_trie::{Shape, StoreError};
 
@@ -27,6 +27,8 @@ pub struct Schema {
     pub jobs: Option<TableId>,
     /// `None` before rules 4.
     pub capacity: Option<TableId>,
+    /// `None` before rules 4.
+    pub sites: Option<TableId>,
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +71,7 @@ impl Schema {
             enforced,
             jobs,
             capacity: governance_table(&catalogue, capacity::NAME),
+            sites: governance_table(&catalogue, sites::NAME),
             quotas,
             key_scopes,
             governance,

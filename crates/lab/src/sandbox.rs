@@ -66,7 +66,14 @@ impl Sandbox {
         let (voters, mirrors) = local::loopback_with_mirrors(ports.first(), servers, mirrors)?;
         let mut publishers = publish::loopback(ports.first(), voters.len() + mirrors.len());
         publishers.retain(|_| has_publisher);
-        openhand::found(dir.path(), ledger, rules, voters, &Extras { mirrors, tls, publishers }, interrupt)?;
+        openhand::found(
+            dir.path(),
+            ledger,
+            rules,
+            voters,
+            &Extras { mirrors, tls, publishers, ..Extras::default() },
+            interrupt,
+        )?;
         let keys = Keys::read(&dir.path().join("keys"))?;
         let mut cluster = Cluster::start(binary, dir.path())?.temporary();
         cluster.wait_until_ready(interrupt)?;

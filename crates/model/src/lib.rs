@@ -93,5 +93,6 @@ pub use transaction::{
     scope::{KeyScope, Privilege, WriteKind},
     servers::{Announcement, EpochChange, ServerRecord},
     signer::Signer,
+    site::Site,
 };
 pub use wire::Malformed;

@@ -68,6 +68,8 @@ pub struct Rules {
     pub dialect_of_views: u8,
     /// Whether a network can state its servers' capacity, which the members' quotas together may not exceed.
     pub has_capacity: bool,
+    /// Whether a network can record the [`crate::Site`] of each validator.
+    pub has_sites: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -122,6 +124,7 @@ impl Rules {
         has_permanent_ids: false,
         dialect_of_views: 2,
         has_capacity: false,
+        has_sites: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -177,6 +180,7 @@ impl Rules {
         has_permanent_ids: true,
         dialect_of_views: 5,
         has_capacity: true,
+        has_sites: true,
         ..*Self::V3
     };
 
@@ -193,6 +197,7 @@ impl Rules {
             && self.has_unicode_case
             && self.gives_notice
             && self.has_capacity
+            && self.has_sites
     }
 
     /// The alphabet of the constraints and views that are declared under these rules.

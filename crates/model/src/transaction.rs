@@ -12,6 +12,7 @@ pub(crate) mod receipt;
 pub(crate) mod scope;
 pub(crate) mod servers;
 pub(crate) mod signer;
+pub(crate) mod site;
 
 use crate::{
     ColumnId, Condition, Consent, Domain, Expression, Governance, Guard, Hash, History, KeyScope, Malformed, PublicKey,
@@ -175,6 +176,11 @@ impl SignedTransaction {
                 if !rules.has_capacity && changes.iter().any(|change| change.capacity().is_some()) =>
             {
                 Err(Malformed("transaction: SET CAPACITY needs version 4 of the rules"))
+            }
+            Statement::Govern(Governance::Propose { changes, .. })
+                if !rules.has_sites && changes.iter().any(|change| change.site().is_some()) =>
+            {
+                Err(Malformed("transaction: SITE needs version 4 of the rules"))
             }
             Statement::Govern(_) | Statement::SetScope { .. } if !rules.has_governance => {
                 Err(Malformed("transaction: PROPOSE, APPROVE, ENACT and scopes of keys need version 2 of the rules"))

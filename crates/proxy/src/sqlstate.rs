@@ -66,6 +66,7 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::TooFewConsents { .. } | Reason::TooFewApprovals { .. } => "42501",
         Reason::NoGovernance => "0A000",
         Reason::InvalidTitle { .. }
+        | Reason::InvalidSite { .. }
         | Reason::WrongChangeCount { .. }
         | Reason::MemberNamedTwice { .. }
         | Reason::InvalidQuota { .. } => "22023",
@@ -75,6 +76,7 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         | Reason::ProposalExpired { .. }
         | Reason::AlreadyEnacted { .. }
         | Reason::ProposalSuperseded { .. }
+        | Reason::SiteHasChanged { .. }
         | Reason::CapacityHasChanged => "55000",
         Reason::ProposalTooLarge { .. } | Reason::SchemaTooLarge => "54000",
         Reason::SchemaHasChanged => "55000",

@@ -20,7 +20,7 @@ use std::{
 };
 use troth_database::StateBuilder;
 use troth_model::{
-    Catalogue, Committee, Genesis, Hash, Network, PublicKey, Publisher, SecretKey, ServerAddress, Timestamp,
+    Catalogue, Committee, Genesis, Hash, Network, PublicKey, Publisher, SecretKey, ServerAddress, Site, Timestamp,
 };
 use troth_trie::DiskStore;
 
@@ -58,6 +58,8 @@ pub struct Extras {
     pub tls: bool,
     /// Where servers reach each publisher, as `HOST:PORT`. Each gets a folder, `publisher-N`, with its key and `network.json`.
     pub publishers: Vec<String>,
+    /// The site of each server, in the order of their addresses.
+    pub sites: Vec<Option<String>>,
 }
 
 /// Where others reach one server. Each is `HOST:PORT`, and the host may be a name.
@@ -93,7 +95,10 @@ pub fn found_with<E: From<Error>>(
     peer_keys(&committee).map_err(Error::Node)?;
 
     let draft = Draft::of(dir)?;
-    let tries = first_state(&draft, &plan, first_rows)?;
+    let sites = committee.0.iter().zip(&extras.sites);
+    let tries = first_state(&draft, &plan, |genesis| {
+        add_sites(genesis, sites).map_err(E::from).and_then(|()| first_rows(genesis))
+    })?;
     let time = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default());
     let founding = Genesis { time, committee, catalogue: plan.catalogue.hash(), tries };
     let publisher_keys = Vec::from_iter(extras.publishers.iter().map(|_| new_key()));
@@ -247,6 +252,14 @@ fn build_state<E: From<Error>>(
     }
     first_rows(&mut genesis)?;
     Ok(genesis.finish().map_err(Error::from)?.tries())
+}
+
+fn add_sites<'a>(
+    genesis: &mut StateBuilder,
+    servers: impl Iterator<Item = (&'a PublicKey, &'a Option<String>)>,
+) -> Result<(), Error> {
+    let mut sites = servers.filter_map(|(&server, name)| Some(Site { server, name: name.clone()? }));
+    Ok(sites.try_for_each(|site| genesis.add_site(&site))?)
 }
 
 fn new_key() -> SecretKey {

@@ -1,6 +1,6 @@
 //! `troth cluster clone`, and the options by which the parties of a clone check its genesis.
 
-use super::{Contents, Init, PORT, SERVERS, addresses, found, init, local, parties, quotas::Quotas};
+use super::{Contents, Host, Init, PORT, SERVERS, found, host, init, local, parties, quotas::Quotas};
 use crate::{Interrupt, files, show};
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -10,7 +10,7 @@ use std::{
     path::PathBuf,
 };
 use troth_database::StateBuilder;
-use troth_server::{Addresses, Extras, backup::Original};
+use troth_server::{Extras, backup::Original};
 
 /// A trial's members are numbered from 0, and each gets a key file. One with a higher number needs `ADD MEMBER`.
 const TRIAL_MEMBERS_MAX: u16 = 4096;
@@ -32,8 +32,8 @@ pub struct Args {
     #[arg(long, value_name = "FIRST", conflicts_with_all = ["hosts", "parties"])]
     port: Option<u16>,
     /// Where clients reach a server on another machine, as for `cluster init`. Give one for each
-    #[arg(long = "server", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = addresses)]
-    hosts: Vec<Addresses>,
+    #[arg(long = "server", value_name = "HOST[:PORT][@SITE]", value_delimiter = ',', value_parser = host)]
+    hosts: Vec<Host>,
     #[arg(long, value_name = "FILE", help = parties::HELP, conflicts_with = "hosts")]
     parties: Option<PathBuf>,
     #[command(flatten)]

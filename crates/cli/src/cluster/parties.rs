@@ -1,6 +1,6 @@
 //! Founding from public keys: `troth cluster init --parties`, `troth cluster join` and `troth cluster check`.
 
-use super::{Contents, addresses, publish, with_notice};
+use super::{Contents, addresses, publish, warn_of_sites, with_notice};
 use crate::{Interrupt, files, job, show};
 use anyhow::{Context, Result, bail, ensure};
 use std::{
@@ -12,10 +12,10 @@ use std::{
 };
 use troth_client::{LightClient, Limits, Servers};
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Datum, Network, PublicKey, Publisher, Rules};
+use troth_model::{Catalogue, Datum, Network, PublicKey, Publisher, Rules, Site};
 use troth_server::{Agreement, Parties, Validator};
 
-pub const HELP: &str = "The parties' public keys, on lines of the forms `server [https://]HOST[:PORT] KEY`, `member N KEY`, \
+pub const HELP: &str = "The parties' public keys, on lines of the forms `server [https://]HOST[:PORT] KEY [SITE]`, `member N KEY`, \
     `publisher HOST[:PORT] KEY` and `tls-root FILE`. Members are listed in order, from 0";
 
 #[derive(clap::Args)]
@@ -232,7 +232,11 @@ fn read(path: &Path, catalogue: Catalogue, contents: &Contents) -> Result<Partie
     }
     ensure!(!agreement.members.is_empty(), "{} lists no member, so nobody could ever write", path.display());
     agreement.catalogue = with_notice(agreement.catalogue, contents.notice_with(agreement.publishers.len()))?;
-    Parties::new(agreement).with_context(|| path.display().to_string())
+    let parties = Parties::new(agreement).with_context(|| path.display().to_string())?;
+    if parties.agreement().catalogue.rules().has_sites {
+        warn_of_sites(parties.agreement().servers.iter().map(|server| &server.site));
+    }
+    Ok(parties)
 }
 
 fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
@@ -240,10 +244,11 @@ fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
     ensure!(!line.contains(|c: char| c.is_control() && c != '\t'), "it holds a control character; remove it");
     match Vec::from_iter(line.split_ascii_whitespace().take_while(|word| !word.starts_with('#')))[..] {
         [] => {}
-        ["server", address, key] => {
+        ["server", address, key, ref site @ ..] if site.len() <= 1 => {
+            let site = site.first().map(|name| Site::check_name(name).map(|()| name.to_string())).transpose()?;
             let secure = address.strip_prefix("https://");
             let addresses = addresses(secure.unwrap_or(address))?;
-            agreement.servers.push(Validator { key: public_key(key)?, addresses, has_tls: secure.is_some() });
+            agreement.servers.push(Validator { key: public_key(key)?, addresses, has_tls: secure.is_some(), site });
         }
         ["member", number, key] => {
             let next = agreement.members.len();
@@ -262,7 +267,9 @@ fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
             ensure!(is_public, "{file} must hold a certificate in PEM, and no key");
             agreement.tls_roots.push(pem);
         }
-        _ => bail!("write `server HOST[:PORT] KEY`, `member N KEY`, `publisher HOST[:PORT] KEY` or `tls-root FILE`"),
+        _ => bail!(
+            "write `server HOST[:PORT] KEY [SITE]`, `member N KEY`, `publisher HOST[:PORT] KEY` or `tls-root FILE`"
+        ),
     }
     Ok(())
 }

@@ -1,9 +1,12 @@
 //! Reads proposals and their approvals by verified queries, all as of one height.
 
 use super::precedents::{self, Precedents};
-use crate::connect;
+use crate::{connect, sites};
 use anyhow::{Context, Result, bail};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tokio::runtime::Runtime;
 use troth_client::{LightClient, Limits, Warrant};
 use troth_model::{
@@ -133,6 +136,29 @@ impl Reader {
             }
         }
         Ok(edits)
+    }
+
+    /// Returns a warning if `entry` changes the validators or their sites, and the loss of one site could then halt the chain.
+    pub fn warning_of_sites(&mut self, entry: &Entry) -> Result<Option<String>> {
+        let changes = &entry.proposal.changes;
+        let epoch = changes.iter().find_map(Change::epoch).cloned().unwrap_or_default();
+        let moves = Vec::from_iter(changes.iter().filter_map(Change::site));
+        let is_concerned = !(epoch.added.is_empty() && epoch.dropped.is_empty() && moves.is_empty());
+        if !(is_concerned && entry.status == Status::Open && self.catalogue.rules().has_sites) {
+            return Ok(None);
+        }
+        let mut named = BTreeMap::new();
+        for row in self.select("SELECT key, site FROM troth_sites", &[])? {
+            let [Datum::Bytes(key), Datum::Text(site)] = &row[..] else { bail!(UNKNOWN_FORMAT) };
+            named.insert(PublicKey(key[..].try_into()?), site.clone());
+        }
+        named.extend(moves.into_iter().map(|site| (site.server, site.name.clone())));
+        let newest = self.select("SELECT committee FROM troth_epochs ORDER BY number DESC LIMIT 1", &[])?;
+        let Some([Datum::Bytes(committee)]) = newest.first().map(Vec::as_slice) else { bail!(UNKNOWN_FORMAT) };
+        let staying =
+            committee.as_chunks().0.iter().map(|&key| PublicKey(key)).filter(|key| !epoch.dropped.contains(key));
+        let after = BTreeSet::from_iter(staying.chain(epoch.added.iter().copied()));
+        Ok(sites::warning(after.iter().map(|key| named.get(key).map(String::as_str))))
     }
 
     pub fn is_own_key(&mut self, key: PublicKey) -> Result<bool> {

@@ -40,6 +40,9 @@ fn change(change: &Change, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<S
             "Have each later change of the validators, of the rules or of this period wait for {seconds} s after it is enacted."
         ),
         Change::SetQuota { member, quota: size } => format!("Set the quota of member {member} to {}.", quota(size)),
+        Change::SetSite(site) => {
+            format!("State that the server with the key {} is in the site {:?}.", site.server, inert(&site.name))
+        }
         Change::SetCapacity(capacity) => {
             format!(
                 "State that every server keeps {capacity} free for the members' writes. Their quotas must fit in that."
@@ -185,6 +188,10 @@ fn column(column @ Column { name, kind, nullable, .. }: &Column) -> String {
         text += &format!(" {}{default}", if column.is_identity() { "" } else { "DEFAULT " });
     }
     text
+}
+
+pub fn warning(consequence: &str) -> String {
+    format!("Warning: once this is enacted, {consequence}\n")
 }
 
 pub fn status(entry: &Entry, needed: u64) -> String {

@@ -92,15 +92,15 @@ pub fn check(
                 }
                 members_after += 1;
             }
-            (Change::Schema(_) | Change::Epoch(_) | Change::SetCapacity(_) | Change::Notice { .. }, _) => {}
             (_, None) => return Err(Failure::Rejected(Reason::UnknownMember { member })),
             (Change::DropMember { .. }, Some(_)) => members_after -= 1,
-            (Change::SetQuota { .. }, Some(bytes)) => {
-                // Otherwise any member could undo a decision by enacting an older one that it had held back.
-                if since(&row::decode(tables.table(ids.members)?, &bytes)?)? > proposed {
-                    return Err(Failure::Rejected(Reason::ProposalSuperseded { member }));
-                }
+            // Otherwise any member could undo a decision by enacting an older one that it had held back.
+            (Change::SetQuota { .. }, Some(bytes))
+                if since(&row::decode(tables.table(ids.members)?, &bytes)?)? > proposed =>
+            {
+                return Err(Failure::Rejected(Reason::ProposalSuperseded { member }));
             }
+            _ => {}
         }
     }
     if members_after == 0 { Err(Failure::Rejected(Reason::NoMemberLeft)) } else { Ok(()) }
@@ -117,7 +117,7 @@ pub fn apply(tables: &mut Tables, ids: GovernanceTables, proposal: Hash, change:
         Change::DropMember { .. } => return keys::revoke_all(tables, member),
         Change::AddMember { key, quota, .. } => keys::add_own(tables, member, *key).map(|()| quota)?,
         Change::SetQuota { quota, .. } => quota,
-        Change::Schema(_) | Change::Epoch(_) | Change::SetCapacity(_) | Change::Notice { .. } => return Ok(()),
+        _ => return Ok(()),
     };
     tables.new_quotas.push((member, *quota));
     tables.add(ids.members, &[Cell::Int(tables.version().0), Cell::Null, Cell::Int(member), Cell::Bytes(&proposal.0)])

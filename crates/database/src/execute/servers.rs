@@ -3,6 +3,7 @@
 use super::{
     Failure, epochs, keys, members,
     roles::{self, Role},
+    sites,
     tables::Tables,
 };
 use crate::{State, choose::Sought, schema::EpochTables};
@@ -145,6 +146,7 @@ pub(super) fn apply(tables: &mut Tables, ids: EpochTables, change: &EpochChange)
         if record.is_validator {
             tables.revoked.push(key);
             tables.remove(ids.servers, &bytes)?;
+            sites::remove(tables, key)?;
         } else {
             let record = ServerRecord { is_validator: true, announcements_left: Announcement::SAVED_MAX, ..record };
             store(tables, ids, Some(bytes), &record)?;

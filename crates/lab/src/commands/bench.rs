@@ -255,7 +255,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         _ if !args.merge.is_empty() => merge(&args.merge)?,
         Elsewhere { found: Some(dir), addresses, mirror_addresses, publishers, .. } => {
             let mirrors = Vec::from_iter(mirror_addresses.into_iter().map(|mirror| mirror.http));
-            return found(&dir, &ledger, rules, addresses, &Extras { mirrors, tls: args.tls, publishers }, &interrupt);
+            return found(
+                &dir,
+                &ledger,
+                rules,
+                addresses,
+                &Extras { mirrors, tls: args.tls, publishers, ..Extras::default() },
+                &interrupt,
+            );
         }
         Elsewhere { genesis: Some(dir), keys: Some(keys), .. } => {
             openhand::rebuild_genesis(&dir, &ledger, &Keys::read(&keys)?, &interrupt)?;

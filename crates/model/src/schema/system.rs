@@ -116,6 +116,20 @@ pub mod capacity {
     }
 }
 
+/// One row for each server whose [`crate::Site`] the genesis or a proposal has named.
+pub mod sites {
+    use crate::{Column, ColumnId, Table, Type};
+    pub const NAME: &str = "troth_sites";
+    pub const KEY: ColumnId = ColumnId(2);
+
+    pub(super) fn table() -> Table {
+        let columns = [Column::required("key", Type::Bytes), Column::required("site", Type::Text { chars_max: None })];
+        let mut table = super::table("sites", columns);
+        table.set_primary_key(&[KEY], &[]);
+        table
+    }
+}
+
 /// One row for each present member. A dropped member's row is in the history.
 pub mod members {
     use crate::ColumnId;
@@ -280,6 +294,9 @@ pub(super) fn add_newer(tables: &mut Vec<Table>, rules: &Rules) {
     }
     if rules.has_capacity && tables.iter().all(|table| table.name != capacity::NAME) {
         tables.push(capacity::table());
+    }
+    if rules.has_sites && tables.iter().all(|table| table.name != sites::NAME) {
+        tables.push(sites::table());
     }
 }
 

@@ -6,7 +6,7 @@
 
 use crate::{
     Announcement, Capacity, Domain, EpochChange, Hash, PublicKey, Quota, Reason, Rules, SchemaChange, SchemaEdit,
-    SecretKey, Signature, digest, wire,
+    SecretKey, Signature, Site, digest, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, time::Duration};
@@ -69,6 +69,8 @@ pub enum Change {
     Notice {
         seconds: u16,
     } = 104,
+    /// The server must be a validator, or a candidate.
+    SetSite(Site) = 136,
 }
 
 /// What the members approve, as the network stores it.
@@ -142,6 +144,12 @@ impl Proposal {
         }
         changes.iter().filter_map(Change::epoch).try_for_each(EpochChange::check)?;
         for (n, change) in changes.iter().enumerate() {
+            if let Some(site) = change.site() {
+                Site::check_name(&site.name)?;
+                if changes[..n].iter().filter_map(Change::site).any(|earlier| earlier.server == site.server) {
+                    return Err(Reason::ServerNamedTwice { key: site.server });
+                }
+            }
             let Some(member) = change.member() else { continue };
             if changes[..n].iter().any(|earlier| earlier.member() == Some(member)) {
                 return Err(Reason::MemberNamedTwice { member });
@@ -174,12 +182,17 @@ impl Change {
         if let Self::SetCapacity(capacity) = self { Some(*capacity) } else { None }
     }
 
+    pub fn site(&self) -> Option<&Site> {
+        if let Self::SetSite(site) = self { Some(site) } else { None }
+    }
+
     fn statement_count(&self) -> usize {
         match self {
             Self::AddMember { .. }
             | Self::DropMember { .. }
             | Self::SetQuota { .. }
             | Self::SetCapacity(_)
+            | Self::SetSite(_)
             | Self::Notice { .. } => 1,
             Self::Schema(change) => change.edits.len(),
             Self::Epoch(change) => change.added.len() + change.dropped.len() + usize::from(change.rules.is_some()),
@@ -192,16 +205,14 @@ impl Change {
             Self::AddMember { member, .. } | Self::DropMember { member } | Self::SetQuota { member, .. } => {
                 Some((*member).into())
             }
-            Self::Schema(_) | Self::Epoch(_) | Self::SetCapacity(_) | Self::Notice { .. } => None,
+            _ => None,
         }
     }
 
     pub fn quota(&self) -> Option<Quota> {
         match self {
             Self::AddMember { quota, .. } | Self::SetQuota { quota, .. } => Some(*quota),
-            Self::DropMember { .. } | Self::Schema(_) | Self::Epoch(_) | Self::SetCapacity(_) | Self::Notice { .. } => {
-                None
-            }
+            _ => None,
         }
     }
 

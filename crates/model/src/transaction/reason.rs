@@ -209,6 +209,11 @@ pub enum Reason {
     OverCapacity { needed: Capacity, stated: Capacity } = 80,
     #[error("the capacity is set twice, or has changed since this was proposed; propose it again")]
     CapacityHasChanged = 81,
+
+    #[error("the name of a site must have from 1 to {limit} bytes, and no NUL")]
+    InvalidSite { limit: u32 } = 136,
+    #[error("the site of the server {key} has changed since this was proposed; propose it again")]
+    SiteHasChanged { key: PublicKey } = 137,
 }
 
 impl Reason {

@@ -14,7 +14,7 @@ use troth_model::{
     Catalogue, Committee, Genesis, Hash, Network, PublicKey, Publisher, SecretKey, ServerAddress, Timestamp,
 };
 
-use super::{Addresses, Draft, build_state, parse_addresses, settings};
+use super::{Addresses, Draft, add_sites, build_state, parse_addresses, settings};
 use crate::{
     Error,
     folder::{self, cannot},
@@ -42,6 +42,7 @@ pub struct Validator {
     pub addresses: Addresses,
     /// Its operator supplies the certificate.
     pub has_tls: bool,
+    pub site: Option<String>,
 }
 
 /// An agreement whose keys and addresses are sound. Its servers are in the committee's order.
@@ -141,7 +142,7 @@ impl Parties {
         require(*given == Network { checked: given.checked, ..agreed }, "its id")?;
         require(given.founding.time <= now().after(AHEAD_MAX), "its date, which is ahead of this machine's clock")?;
         let tries = self.build(dir, scratch, first_rows)?;
-        let part = "the members' keys, their quotas, the capacity or the first rows (the default quotas of an earlier version were \
+        let part = "the members' keys, their quotas, the capacity, the sites or the first rows (the default quotas of an earlier version were \
                     `--quota 50000 --quota-per-day 1000`)";
         Ok(require(given.founding.tries == tries, part)?)
     }
@@ -153,8 +154,11 @@ impl Parties {
         scratch: &Path,
         first_rows: impl FnOnce(&mut StateBuilder) -> Result<(), E>,
     ) -> Result<Hash, E> {
-        let Agreement { catalogue, members, .. } = &self.agreement;
-        build_state(&dir.join(folder::STATE), scratch, catalogue.clone(), members, first_rows)
+        let Agreement { catalogue, members, servers, .. } = &self.agreement;
+        build_state(&dir.join(folder::STATE), scratch, catalogue.clone(), members, |genesis| {
+            add_sites(genesis, servers.iter().map(|server| (&server.key, &server.site)))?;
+            first_rows(genesis)
+        })
     }
 
     fn network(&self, time: Timestamp, tries: Hash) -> Network {

@@ -20,9 +20,14 @@ impl Binder<'_> {
         }
         let statement = match written {
             syntax::Governance::Propose { title, others, schema, span } => {
-                if !catalogue.rules().has_capacity && others.iter().any(|change| change.capacity().is_some()) {
-                    let mistake =
-                        span.mistake("this network cannot state a capacity", "that needs version 4 of the rules");
+                let rules = catalogue.rules();
+                let too_new = |change: &Change| match change {
+                    Change::SetCapacity(_) if !rules.has_capacity => Some("this network cannot state a capacity"),
+                    Change::SetSite(_) if !rules.has_sites => Some("this network cannot name sites"),
+                    _ => None,
+                };
+                if let Some(problem) = others.iter().find_map(too_new) {
+                    let mistake = span.mistake(problem, "that needs version 4 of the rules");
                     // The network may have voted for them, and this kind makes a client fetch the newest catalogue.
                     return Err(mistake.of(ErrorKind::UnknownTable));
                 }

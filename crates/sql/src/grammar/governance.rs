@@ -3,7 +3,7 @@
 //! The changes stand between dollar quotes, so that psql and drivers pass over their semicolons. To those programs they are
 //! quoted text, and therefore they hold only literals, and no parameters.
 
-use troth_model::{Capacity, Change, EpochChange, PublicKey, Quota};
+use troth_model::{Capacity, Change, EpochChange, PublicKey, Quota, Site};
 use winnow::Parser;
 use winnow::combinator::{alt, opt, peek, preceded};
 
@@ -13,7 +13,7 @@ use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, scr
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
-const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, SET RULES, SET NOTICE, SET CAPACITY, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX or DROP INDEX";
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, ALTER SERVER, SET RULES, SET NOTICE, SET CAPACITY, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX or DROP INDEX";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
@@ -56,7 +56,7 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     Ok((others.into_iter().flatten().chain(epoch).collect(), schema))
 }
 
-/// Returns a change of a member, the notice or the capacity, or adds a statement to `schema` or to `epoch`.
+/// Returns a change of a member, the notice, the capacity or a site, or adds a statement to `schema` or to `epoch`.
 fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochChange) -> Parsed<Option<Change>> {
     let verb = *next(input);
     let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
@@ -68,8 +68,8 @@ fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochCha
     ));
     if let Some(change) = opt(alt((member, notice, capacity))).parse_next(input)? {
         Ok(Some(change))
-    } else if opt(|input: &mut Input| servers_or_rules(input, epoch)).parse_next(input)?.is_some() {
-        Ok(None)
+    } else if let Some(site) = opt(|input: &mut Input| servers_or_rules(input, epoch)).parse_next(input)? {
+        Ok(site.map(Change::SetSite))
     } else if opt::<_, _, Stop, _>(peek(about_schema)).parse_next(input)?.is_none() {
         unsupported("a proposal cannot do this", &format!("use {CHANGES}"))
     } else {
@@ -112,7 +112,8 @@ fn capacity(input: &mut Input) -> Parsed<Change> {
     Ok(Change::SetCapacity(Capacity { disk_bytes, memory_bytes: size(input)? }))
 }
 
-fn servers_or_rules(input: &mut Input, epoch: &mut EpochChange) -> Parsed<()> {
+/// Adds a statement to `epoch`, and returns the site that it names, if any.
+fn servers_or_rules(input: &mut Input, epoch: &mut EpochChange) -> Parsed<Option<Site>> {
     let verb = *next(input);
     if eat(input, "set") && eat(input, "rules") {
         let version = of_kind(Kind::Number).verify_map(|token| token.text.parse().ok());
@@ -120,13 +121,24 @@ fn servers_or_rules(input: &mut Input, epoch: &mut EpochChange) -> Parsed<()> {
             return Err(verb.span.mistake("the proposal sets the rules twice", "keep one SET RULES").into());
         }
     } else if verb == "add" && eat(input, "add") && eat(input, "server") {
-        epoch.added.push(key(input)?);
+        let server = key(input)?;
+        epoch.added.push(server);
+        return eat(input, "site").then(|| site(input, server)).transpose();
+    } else if verb == "alter" && eat(input, "alter") && eat(input, "server") {
+        let server = key(input)?;
+        need("site", "a site, as in SITE 'Leeds'").parse_next(input)?;
+        return site(input, server).map(Some);
     } else if verb == "drop" && eat(input, "drop") && eat(input, "server") {
         epoch.dropped.push(key(input)?);
     } else {
         return Err(Stop::Miss);
     }
-    Ok(())
+    Ok(None)
+}
+
+fn site(input: &mut Input, server: PublicKey) -> Parsed<Site> {
+    let name = need(of_kind(Kind::Text), "the site's name, in single quotes").parse_next(input)?;
+    Ok(Site { server, name: name.unquoted().to_string() })
 }
 
 fn key(input: &mut Input) -> Parsed<PublicKey> {

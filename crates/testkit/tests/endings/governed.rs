@@ -4,7 +4,7 @@
 use crate::history::History;
 use troth_model::{
     Announcement, Approval, Capacity, Change, Ending, EpochChange, Governance, Hash, Height, Quota, Range, Reads,
-    Reason, Rules, SchemaChange, SchemaEdit, Statement, TableId, Timestamp, Transaction,
+    Reason, Rules, SchemaChange, SchemaEdit, Site, Statement, TableId, Timestamp, Transaction,
 };
 use troth_testkit::TestChain;
 
@@ -148,6 +148,11 @@ impl History {
         self.propose("server_named_twice", change(&[newcomer], &[newcomer], None));
         self.propose("unknown_server", change(&[], &[newcomer], None));
         self.propose("too_many_dropped", change(&[], &validators[..4], None));
+        let site = |name: &str| vec![Change::SetSite(Site { server: validators[0], name: name.into() })];
+        self.propose("invalid_site", site(""));
+        let [earlier, later] = ["a", "b"].map(|name| self.approved(site(name)));
+        self.sql("committed", &format!("ENACT '{later}'"));
+        self.sql("site_has_changed", &format!("ENACT '{earlier}'"));
         self.propose("older_rules", change(&[], &[], Some(1)));
         let announcement = Announcement { url: None, peer_address: None, rules: 2, incarnation: None };
         self.govern("not_server_key", Governance::Announce { announcement, last_at: None });

@@ -17,6 +17,7 @@ mod roles;
 mod schema;
 mod scopes;
 mod servers;
+mod sites;
 
 use std::{ops::Range, sync::Arc};
 use troth_model::{Approval, Catalogue, Hash, Quota, Reason, Receipt, Rules, SecretKey, SignedTransaction};

@@ -102,6 +102,7 @@ mod schema_changes;
 mod second_histories;
 mod segment_repair;
 mod shell;
+mod sites;
 #[cfg(target_os = "linux")]
 mod slow_link;
 mod snapshot_catch_up;
