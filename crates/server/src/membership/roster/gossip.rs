@@ -215,7 +215,8 @@ impl Roster {
         });
         let sender = sender.map(|(hint, _)| hint);
         if is_still {
-            let hints = Vec::from_iter(sender.into_iter().chain(others.iter().filter(|hint| is_valid(hint, now))));
+            let news = Vec::from_iter(others.iter().filter(|hint| self.known.borrow().hints.is_news(hint, now)));
+            let hints = Vec::from_iter(sender.into_iter().chain(news.into_iter().filter(|hint| is_valid(hint, now))));
             // The addresses come first, so that a newcomer is never seen without one.
             self.known
                 .send_if_modified(|known| hints.into_iter().filter(|hint| known.take_hint(hint, now)).count() > 0);

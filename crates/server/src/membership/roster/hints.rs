@@ -11,6 +11,8 @@ use troth_model::{Announcement, Hash, PublicKey, SecretKey, Signature, Timestamp
 const AGE_MAX: Duration = Duration::from_secs(300);
 /// Two running copies of one folder sign different addresses. A peer keeps to one for as long as that signs this often.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// A hint that only repeats the addresses is worth the check of its signature once the known one is this much older.
+const RENEW_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Addresses {
@@ -65,6 +67,13 @@ impl Hints {
         self.0.values().filter(move |hint| is_fresh(hint.time, now))
     }
 
+    /// Whether `hint` could add anything if it were valid. Every peer passes on every hint, so checking all would cost n² a round.
+    pub fn is_news(&self, hint: &Hint, now: Timestamp) -> bool {
+        self.0.get(&hint.key).filter(|old| is_fresh(old.time, now)).is_none_or(|old| {
+            hint.time.since(old.time) > if old.addresses == hint.addresses { RENEW_AFTER } else { Duration::ZERO }
+        })
+    }
+
     /// Takes a valid hint, and says whether an address has changed. One that `is_on_chain` wins over another copy's.
     pub fn insert(&mut self, new: Hint, is_on_chain: bool) -> bool {
         let old = self.0.get(&new.key);
@@ -113,6 +122,17 @@ mod tests {
         ] {
             assert!(!hint.is_valid(network, now), "{fault}");
         }
+    }
+
+    #[test]
+    fn only_a_move_or_a_renewal_is_worth_a_check() {
+        let (mut hints, now) = (Hints::default(), Timestamp(1_000_000));
+        assert!(hints.is_news(&hint("a", 1000), now));
+        hints.insert(hint("a", 1000), false);
+        let heard = [("a", 999), ("a", 1000), ("a", 1003), ("b", 1000), ("a", 1004), ("b", 1001)];
+        let are_news = heard.map(|(host, seconds)| hints.is_news(&hint(host, seconds), now));
+        assert_eq!(are_news, [false, false, false, false, true, true]);
+        assert!(hints.is_news(&hint("a", 1), Timestamp(1000)), "a hint from a fast clock hides the corrected one");
     }
 
     #[test]
