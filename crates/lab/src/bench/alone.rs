@@ -18,7 +18,7 @@ pub use writes::LargeBlocks;
 
 use crate::{
     openhand,
-    openhand::{OpenhandError, PEAK_BLOCK_ROWS, history, history::Placement},
+    openhand::{OpenhandError, history, history::Placement},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -125,8 +125,9 @@ impl Alone {
         let test_chain = TestChain::open(store, limits.memory_budget())?;
         let seconds = began.elapsed().as_secs_f64();
 
-        // Writes are executed in order and each leaves a receipt, so this holds even if the last run was killed.
-        let writes = count(&test_chain, "troth_receipts") - history::receipts(ledger.scale());
+        // Writes are executed in order and each makes one version, so this holds even if the last run was killed.
+        let loaded_versions = history::receipts(ledger.scale()).max(ledger.scale().rows);
+        let writes = count(&test_chain, "entries FOR SYSTEM_TIME ALL") - loaded_versions;
         let started = Started {
             seconds,
             memory_bytes: Memory::now().resident_bytes,

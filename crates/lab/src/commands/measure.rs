@@ -5,7 +5,7 @@ mod print;
 use crate::{
     bench::{Alone, Costs, Deepened, Lap, LargeBlocks, Loaded, Soak, SqlCost, Started},
     openhand,
-    openhand::Rules,
+    openhand::{PEAK_BLOCK_ROWS, Rules},
 };
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
@@ -99,9 +99,15 @@ struct RunArgs {
     /// Laps at --rows-per-s. Many make a soak
     #[arg(long, value_name = "LAPS", default_value_t = 2)]
     paced: u32,
-    /// Laps in which blocks of 1,250 rows follow each other as fast as they can
+    /// Laps in which blocks of --block-rows follow each other as fast as they can
     #[arg(long, value_name = "LAPS", default_value_t = 1)]
     flat_out: u32,
+    /// In those laps. Rows that need more work than one block may do take several
+    #[arg(long, value_name = "N", default_value_t = PEAK_BLOCK_ROWS, value_parser = value_parser!(u64).range(25..=50_000))]
+    block_rows: u64,
+    /// In every lap, each charity sends a block's inserts in transactions of up to so many rows, as an import does
+    #[arg(long, value_name = "ROWS", default_value_t = 1, value_parser = value_parser!(u16).range(1..=5_000))]
+    batch: u16,
     /// Saves to time, each after four blocks of 5,000 rows, with no queries
     #[arg(long, value_name = "N", default_value_t = 5)]
     saves: u32,
@@ -212,6 +218,8 @@ fn measure(
         }
         let soak = Soak {
             rows_per_s,
+            block_rows: args.block_rows,
+            batch_rows: args.batch.into(),
             queries_per_s: args.queries_per_s,
             laps,
             lap: Duration::from_secs(args.lap),

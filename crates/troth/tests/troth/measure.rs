@@ -47,6 +47,10 @@ fn a_load_has_real_versions_and_each_run_goes_on_from_the_last() {
 
     let second = report(&format!("{no_laps} --saves 0 --questions 0"));
     assert!(second["start"]["earlier_writes"].as_f64() >= Some((written[0] + written[1]).round()), "{second}");
+    let laps = "--lap 2 --warm-up 0 --paced 0 --batch 50 --block-rows 500 --queries-per-s 0 --saves 0 --questions 0";
+    let batches = report(&format!("measure --from {dir}/db {laps}"));
+    assert!(batches["flat_out"]["rows_per_s"].as_f64() > Some(0.0), "{batches}");
+    // Its writes would be rejected if it went on from the number of transactions, and not of rows.
     let table = output(&format!("{no_laps} --saves 1 --questions 1"));
     assert!(table.contains("a block of 5000 rows") && table.contains("once a writer has deepened"), "{table}");
 }

@@ -5,12 +5,12 @@
 //! They share its cores, as checking signatures and speaking HTTP would in a server.
 
 use super::{
-    Alone, AloneError, Lap, PEAK_BLOCK_ROWS,
+    Alone, AloneError, Lap,
     lap::Counts,
     replies::ask,
     timed,
     usage::{Usage, forget_cached},
-    writes::transactions,
+    writes::Bundle,
 };
 use parking_lot::Mutex;
 use std::{
@@ -25,7 +25,6 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_cli::Interrupt;
-use troth_model::SignedTransaction;
 use troth_node::Timing;
 use troth_testkit::{
     TestChain,
@@ -41,16 +40,17 @@ const POLL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
 pub struct Soak {
-    /// A block holds a quarter of these. With `None`, blocks of 1,250 follow each other as fast as they can.
+    /// A block holds a quarter of these. With `None`, blocks of `block_rows` follow each other as fast as they can.
     pub rows_per_s: Option<u64>,
+    pub block_rows: u64,
+    /// The most rows that one transaction inserts.
+    pub batch_rows: usize,
     pub queries_per_s: u64,
     pub laps: u32,
     pub lap: Duration,
     /// Whether each save also empties the system's cache of the store's file.
     pub is_cold: bool,
 }
-
-type Bundle = Vec<SignedTransaction>;
 
 /// The newest state, with the number of writes and of entries that it holds.
 struct Newest {
@@ -61,6 +61,7 @@ struct Newest {
 
 struct Run {
     soak: Soak,
+    bundle_rows: u64,
     bundles_per_block: u64,
     unsaved_bytes_max: usize,
     ledger: Arc<Ledger>,
@@ -78,9 +79,13 @@ impl Alone {
     /// Reports each lap as it ends, and returns the figures of all the laps together.
     pub fn soak(&mut self, soak: Soak, interrupt: &Interrupt, report: impl FnMut(Lap)) -> Result<Lap, AloneError> {
         let block_rows = |per_s| per_s * TestChain::BLOCK_INTERVAL.as_millis() as u64 / 1000;
+        let block_rows = soak.rows_per_s.map_or(soak.block_rows, block_rows);
+        // A charity's batches are made of all its rows in a block.
+        let bundle_rows = if soak.batch_rows > 1 { block_rows } else { BUNDLE_ROWS };
         let run = &Run {
             soak,
-            bundles_per_block: soak.rows_per_s.map_or(PEAK_BLOCK_ROWS, block_rows).div_ceil(BUNDLE_ROWS),
+            bundle_rows,
+            bundles_per_block: block_rows.div_ceil(bundle_rows),
             unsaved_bytes_max: self.limits.unsaved_bytes,
             ledger: self.ledger.clone(),
             folder: self.folder.clone(),
@@ -142,19 +147,15 @@ impl Run {
         let first_time = self.newest().test_chain.header().time;
         let mut usage = Usage::of_thread();
         for bundle in 0..u32::MAX {
-            let sent = u64::from(bundle) * BUNDLE_ROWS;
+            let sent = u64::from(bundle) * self.bundle_rows;
             let due = self.soak.rows_per_s.map_or(Duration::ZERO, |per_s| Duration::from_secs(sent) / per_s as u32);
             if !self.wait_until(self.start + due) {
                 break;
             }
             let time = first_time.after(TestChain::BLOCK_INTERVAL * bundle / self.bundles_per_block as u32);
             let newest = self.newest();
-            let made = transactions(
-                &newest.test_chain,
-                &self.ledger,
-                first_write + sent..first_write + sent + BUNDLE_ROWS,
-                time,
-            );
+            let numbers = first_write + sent..first_write + sent + self.bundle_rows;
+            let made = Bundle::new(&newest.test_chain, &self.ledger, numbers, self.soak.batch_rows, time);
             if queue.send(made).is_err() {
                 break;
             }
@@ -167,10 +168,10 @@ impl Run {
     fn execute(&self, alone: &mut Alone, waiting: Receiver<Bundle>) -> Result<(), AloneError> {
         let mut replaced = Vec::new();
         loop {
-            let block = Vec::from_iter(waiting.iter().take(self.bundles_per_block as usize).flatten());
+            let block = waiting.iter().take(self.bundles_per_block as usize).fold(Bundle::default(), Bundle::join);
             // Like a server, it executes nothing while the store is too far behind.
             while alone.test_chain.database.unsaved_bytes() > 2 * self.unsaved_bytes_max && self.pause() {}
-            if self.is_over.load(Relaxed) || block.is_empty() {
+            if self.is_over.load(Relaxed) || block.writes == 0 {
                 return Ok(());
             }
             let took = alone.commit(&block)?;
@@ -179,7 +180,7 @@ impl Run {
             replaced.retain(|old| Arc::strong_count(old) > 1);
             let mut counts = self.counts.lock();
             counts.blocks.add_wait(Some(took));
-            counts.rows += block.len() as u64;
+            counts.rows += block.writes;
         }
     }
 

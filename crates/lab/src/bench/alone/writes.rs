@@ -6,7 +6,7 @@ use crate::{
     openhand::{MEMBERS, history},
 };
 use serde::Serialize;
-use std::{ops::Range, sync::LazyLock, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::LazyLock, time::Duration};
 use troth_cli::Interrupt;
 use troth_database::Inadmissible;
 use troth_model::{Ending, PublicKey, Signature, SignedTransaction, Statement, Timestamp, Transaction};
@@ -22,6 +22,15 @@ pub struct LargeBlocks {
     /// The block's share of a save.
     pub saved_ms: Percentiles,
     pub executed_and_saved_ms: Percentiles,
+}
+
+/// Some of the ledger's writes, as transactions.
+#[derive(Default)]
+pub struct Bundle {
+    pub transactions: Vec<SignedTransaction>,
+    pub writes: u64,
+    /// How many of those are inserts.
+    entries: u64,
 }
 
 impl LargeBlocks {
@@ -49,12 +58,8 @@ impl Alone {
             let mut blocks = Vec::new();
             for _ in 0..LargeBlocks::BLOCKS_PER_SAVE {
                 let numbers = self.writes..self.writes + LargeBlocks::ROWS;
-                blocks.push(self.commit(&transactions(
-                    &self.test_chain,
-                    &self.ledger,
-                    numbers,
-                    self.test_chain.header().time,
-                ))?);
+                let time = self.test_chain.header().time;
+                blocks.push(self.commit(&Bundle::new(&self.test_chain, &self.ledger, numbers, 1, time))?);
             }
             let share = self.save()? / LargeBlocks::BLOCKS_PER_SAVE;
             saving.add_wait(Some(share));
@@ -68,9 +73,9 @@ impl Alone {
     }
 
     /// Executes the ledger's next writes, and returns how long that took. It checks the receipt of one.
-    pub(super) fn commit(&mut self, block: &[SignedTransaction]) -> Result<Duration, AloneError> {
+    pub(super) fn commit(&mut self, block: &Bundle) -> Result<Duration, AloneError> {
         let mut took = Duration::ZERO;
-        let mut rest = block;
+        let mut rest = &block.transactions[..];
         // Writes that need more work than one block may do take several, as they would in a network.
         while !rest.is_empty() {
             let (left_out, block_took) = timed(|| self.test_chain.commit(rest));
@@ -80,13 +85,12 @@ impl Alone {
             }
             rest = &rest[rest.len() - left_out.len()..];
         }
-        let ending = self.test_chain.receipt(block[0].id()).map(|receipt| receipt.ending);
+        let ending = self.test_chain.receipt(block.transactions[0].id()).map(|receipt| receipt.ending);
         if ending != Some(Ending::Committed) {
             return Err(AloneError::NotWritten(format!("one ended as {ending:?}")));
         }
-        let inserts = |one: &&SignedTransaction| matches!(one.transaction().statements[..], [Statement::Insert { .. }]);
-        self.entries += block.iter().filter(inserts).count() as u64;
-        self.writes += block.len() as u64;
+        self.entries += block.entries;
+        self.writes += block.writes;
         Ok(took)
     }
 
@@ -101,26 +105,52 @@ impl Alone {
     }
 }
 
-/// The ledger's writes with these numbers, as if sent at `time`. Execution checks no signature, so none is made.
-pub fn transactions(
-    test_chain: &TestChain,
-    ledger: &Ledger,
-    numbers: Range<u64>,
-    time: Timestamp,
-) -> Vec<SignedTransaction> {
-    static KEYS: LazyLock<Vec<PublicKey>> =
-        LazyLock::new(|| (0..MEMBERS as u8).map(|member| TestChain::key(member).public()).collect());
-    let table = test_chain.catalogue().find("entries").expect("the load filled it").0;
-    let transaction = |n| {
-        let write = ledger.write(n);
-        let statements = match write {
-            Write::Insert(entry) => vec![Statement::Insert { table, rows: vec![entry.values()] }],
-            Write::Correct(_) => test_chain.statements(&write.sql()),
+impl Bundle {
+    /// Makes the ledger's writes with these numbers, as if sent at `time`. Each charity's inserts go in transactions of up to
+    /// `batch_rows`. Execution checks no signature, so none is made.
+    pub fn new(
+        test_chain: &TestChain,
+        ledger: &Ledger,
+        numbers: Range<u64>,
+        batch_rows: usize,
+        time: Timestamp,
+    ) -> Self {
+        static KEYS: LazyLock<Vec<PublicKey>> =
+            LazyLock::new(|| (0..MEMBERS as u8).map(|member| TestChain::key(member).public()).collect());
+        let table = test_chain.catalogue().find("entries").expect("the load filled it").0;
+        let sign = |n: u64, charity: usize, statements| {
+            let expiry = time.after(Duration::from_secs(60));
+            Transaction { signer: KEYS[charity], salt: u128::from(n).to_be_bytes(), expiry, reads: None, statements }
+                .signed_with(test_chain.network.id, |_| Signature([0; 64]))
         };
-        let signer = KEYS[write.entry().charity as usize];
-        let expiry = time.after(Duration::from_secs(60));
-        Transaction { signer, salt: u128::from(n).to_be_bytes(), expiry, reads: None, statements }
-            .signed_with(test_chain.network.id, |_| Signature([0; 64]))
-    };
-    numbers.map(transaction).collect()
+        let insert = |(charity, (first, rows))| sign(first, charity, vec![Statement::Insert { table, rows }]);
+        let mut bundle = Self { writes: numbers.end - numbers.start, ..Self::default() };
+        // By charity, the number of a batch's first write, and its rows.
+        let mut batches = BTreeMap::<usize, (u64, Vec<_>)>::new();
+        for n in numbers {
+            let write = ledger.write(n);
+            let charity = write.entry().charity as usize;
+            let Write::Insert(entry) = write else {
+                bundle.transactions.push(sign(n, charity, test_chain.statements(&write.sql())));
+                continue;
+            };
+            bundle.entries += 1;
+            let (_, rows) = batches.entry(charity).or_insert((n, Vec::new()));
+            rows.push(entry.values());
+            if rows.len() == batch_rows {
+                bundle.transactions.extend(batches.remove_entry(&charity).map(insert));
+            }
+        }
+        bundle.transactions.extend(batches.into_iter().map(insert));
+        bundle
+    }
+
+    pub fn join(mut self, later: Self) -> Self {
+        self.transactions.extend(later.transactions);
+        Self {
+            transactions: self.transactions,
+            writes: self.writes + later.writes,
+            entries: self.entries + later.entries,
+        }
+    }
 }
