@@ -18,10 +18,10 @@ mod keys;
 mod members;
 mod notices;
 pub(crate) mod partial_build;
-mod paths_ahead;
 pub(crate) mod quota;
 mod rehearsal;
 mod roles;
+mod routes_ahead;
 pub(crate) mod rules;
 mod scope;
 pub(crate) mod search;
@@ -42,8 +42,7 @@ pub use rehearsal::Rehearsal;
 pub use work::Allowance;
 
 use crate::{State, loan::Meter};
-use admit::CANDIDATES_PER_THREAD_MIN;
-use ahead::{BATCH_TRANSACTIONS, ReadAhead};
+use ahead::{Lookout, ReadAhead};
 use claims::Balances;
 use quota::Ledger;
 use rayon::prelude::*;
@@ -61,9 +60,11 @@ use troth_model::{
 use troth_trie::{Root, StoreError, WantedReads};
 use work::Spending;
 
-/// A decoded transaction can be 72 times larger than its bytes. So only a block's first transactions are decoded and read
-/// ahead together, and each of the others is decoded in its turn.
+/// A decoded transaction can be 72 times larger than its bytes. So a block is decoded, read ahead and run in *windows* of at
+/// most this size.
 const DECODED_AHEAD_BYTES_MAX: usize = SignedTransaction::BYTES_MAX;
+/// So much is decoded in about half a millisecond, so sharing less would cost CPU and save hardly any time.
+const DECODED_BYTES_PER_THREAD_MIN: usize = 128 << 10;
 /// Enough to keep eight threads busy. With more, the reads that the tries will need would wait behind them.
 const BATCHES_AHEAD: usize = 8;
 
@@ -120,18 +121,8 @@ pub fn block(
     let evolved = transition.map(|transition| transition.evolve(parent, parent_header)).transpose()?.flatten();
     let parent = evolved.as_ref().unwrap_or(parent);
     let height = parent.height().next();
-    let mut bytes = 0;
-    let fits = |candidate: &&SignedTransaction| {
-        bytes += candidate.bytes().len();
-        bytes <= DECODED_AHEAD_BYTES_MAX
-    };
-    let first = &candidates[..candidates.iter().take_while(fits).count()];
-    let decoded = meter.decode_all(first.par_iter().with_min_len(CANDIDATES_PER_THREAD_MIN));
     let signers = parent.admits_each(candidates, time)?;
     let may_start = work::may_start(parent.rules(), allowance, candidates, &signers);
-    // Reading ahead is not charged, so a leader must not get it for transactions that plainly will not run.
-    let likely = decoded.iter().enumerate().map(|(n, one)| (&candidates[n], may_start[n].then_some(one)));
-    let likely = ahead::affordable(parent, likely);
 
     let mut tables = Tables::new(parent);
     let mut run = Run {
@@ -152,11 +143,7 @@ pub fn block(
     tables.build = parent.partial_build()?;
     tables.generators = generate::Generators::of_block(parent.catalogue(), parent_header);
     transition.into_iter().try_for_each(|transition| transition.apply(&mut tables, height, parent_header))?;
-    run.run_decoded(&mut tables, candidates, &signers, &decoded, &ReadAhead::new(parent, &likely))?;
-    drop(decoded);
-    for n in first.len()..candidates.len() {
-        run.run_one(&mut tables, n, &candidates[n], signers[n], None)?;
-    }
+    run.run_all(&mut tables, candidates, &signers, &may_start)?;
     if transition.is_none() && Notice::table_in(parent.catalogue()).is_some() {
         notices::make_due_change(&mut tables)?;
         run.revoked.extend(tables.revoked.drain(..));
@@ -202,13 +189,45 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    /// Runs the first candidates, while the pool's other threads do all the waiting for the disk that can be foreseen.
-    fn run_decoded(
+    /// Runs the candidates a window at a time.
+    fn run_all(
         &mut self,
         tables: &mut Tables,
         candidates: &[SignedTransaction],
         signers: &[Result<Signer, Inadmissible>],
-        decoded: &[Transaction],
+        may_start: &[bool],
+    ) -> Result<(), StoreError> {
+        // Reading ahead is not charged, so a leader must not get it for transactions that plainly will not run.
+        let likely = candidates.iter().zip(may_start).filter(|(_, may_start)| **may_start);
+        let least_work = likely.map(|(candidate, _)| work::least(tables.parent.rules(), candidate)).sum();
+        let mut lookout = Lookout::new(tables.parent, least_work);
+        let mut window = 0..0;
+        while window.end < candidates.len() {
+            window = window.end..window.end + window_length(&candidates[window.end..]);
+            let places = Vec::from_iter(window.clone().filter(|&place| may_start[place] && !self.spending.is_full()));
+            let bytes: usize = places.iter().map(|&place| candidates[place].bytes().len()).sum();
+            let per_thread = places.len() * DECODED_BYTES_PER_THREAD_MIN / bytes.max(1);
+            let decoded =
+                tables.meter.decode_all(places.par_iter().with_min_len(per_thread).map(|&place| &candidates[place]));
+            let likely = places.iter().zip(&decoded).map(|(&place, one)| (place, &candidates[place], one));
+            let read_ahead = lookout.read_ahead(likely);
+            let mut decoded = places.iter().zip(&decoded).peekable();
+            let with_decoded = |place| {
+                let transaction = decoded.next_if(|(next, _)| **next == place).map(|(_, transaction)| transaction);
+                (place, &candidates[place], transaction)
+            };
+            self.run_window(tables, window.clone().map(with_decoded), signers, &read_ahead)?;
+        }
+        Ok(())
+    }
+
+    /// Runs some candidates, while the pool's other threads find their routes and do all the waiting for the disk that can be
+    /// foreseen.
+    fn run_window<'t>(
+        &mut self,
+        tables: &mut Tables,
+        window: impl Iterator<Item = (usize, &'t SignedTransaction, Option<&'t Transaction>)>,
+        signers: &[Result<Signer, Inadmissible>],
         read_ahead: &ReadAhead,
     ) -> Result<(), StoreError> {
         rayon::in_place_scope(|scope| {
@@ -218,16 +237,21 @@ impl Run<'_> {
                 unassigned.by_ref().take(batches).for_each(|_| scope.spawn(|_| _ = read_ahead.prepare_next()));
             };
             assign(BATCHES_AHEAD);
-            for (batch, transactions) in decoded.chunks(BATCH_TRANSACTIONS).enumerate() {
-                let reads = tables.take_wanted_reads();
-                if !reads.is_empty() {
-                    scope.spawn(|_| reads.into_iter().for_each(WantedReads::start));
+            let mut batch = 0;
+            for (place, candidate, transaction) in window {
+                while read_ahead.is_due(batch, place) {
+                    let reads = tables.take_wanted_reads();
+                    if !reads.is_empty() {
+                        scope.spawn(|_| reads.into_iter().for_each(WantedReads::start));
+                    }
+                    assign(1);
+                    let (foreseen, routes) = read_ahead.take(batch)?;
+                    tables.balances.foreseen.extend(foreseen);
+                    tables.routes.push(routes);
+                    batch += 1;
                 }
-                assign(1);
-                tables.balances.foreseen.extend(read_ahead.wait_for(batch)?);
-                for (n, transaction) in (batch * BATCH_TRANSACTIONS..).zip(transactions) {
-                    self.run_one(tables, n, &candidates[n], signers[n], Some(transaction))?;
-                }
+                tables.routes.skip_to(place);
+                self.run_one(tables, place, candidate, signers[place], transaction)?;
             }
             Ok(())
         })
@@ -297,6 +321,16 @@ impl Run<'_> {
         *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();
         Ok(())
     }
+}
+
+/// How many of the first `candidates` make a window. It is at least one.
+fn window_length(candidates: &[SignedTransaction]) -> usize {
+    let mut bytes = 0;
+    let fits = |candidate: &&SignedTransaction| {
+        bytes += candidate.bytes().len();
+        bytes <= DECODED_AHEAD_BYTES_MAX
+    };
+    candidates.iter().take_while(fits).count().max(1)
 }
 
 impl From<StoreError> for Failure {

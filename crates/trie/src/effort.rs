@@ -8,7 +8,7 @@ mod combs;
 pub use combs::CombEffort;
 
 use crate::{
-    Root, StoreError,
+    Root, Route, StoreError,
     comb::{COMB_WEIGHT, KeptCombs},
     file::Location,
     interior::{NodeId, Pins, Tree},
@@ -103,25 +103,34 @@ impl Forecast {
         &mut self,
         access: Access,
         root: &Root,
+        route: Option<Route>,
         key: &[u8],
         row: &[u8],
         deletes: bool,
     ) -> Result<Effort, StoreError> {
         let pins = Pins::default();
         let mut path = SmallVec::<[&Tree; 48]>::new();
-        let Some(segment) = root.descend_past(access, &pins, key, |step| path.push(step))?.and_then(Tree::stored)
-        else {
-            return Ok(Effort::default());
-        };
-        let mut effort = Effort { depth: path.len() as u32, ..Effort::default() };
-        effort.segment_seal_bytes = segment.label().seal.len() as u32;
-        for step in path.iter().rev().take_while(|step| self.branches.insert(step.id())) {
-            effort.branches += 1;
-            effort.branch_seal_bytes += step.label().seal.len() as u32;
-            if let Tree::Comb(comb) = step {
-                effort.opened.add(comb);
+        let mut effort = Effort::default();
+        let route = route.filter(|_| !deletes);
+        let segment = if let Some(route) = route {
+            effort.depth = route.depth();
+            route.steps().all(|step| self.pass(step.id, step.seal_bytes, &mut effort));
+            route.segment()
+        } else {
+            let found = root.descend_past(access, &pins, key, |step| path.push(step))?;
+            let Some(segment) = found.and_then(Tree::stored) else { return Ok(effort) };
+            effort.depth = path.len() as u32;
+            for step in path.iter().rev() {
+                if !self.pass(step.id(), step.label().seal.len() as u32, &mut effort) {
+                    break;
+                }
+                if let Tree::Comb(comb) = step {
+                    effort.opened.add(comb);
+                }
             }
-        }
+            segment
+        };
+        effort.segment_seal_bytes = segment.label().seal.len() as u32;
 
         let (changed, wanted) = self.changed(segment);
         let weight = rule::weight(row);
@@ -157,12 +166,26 @@ impl Forecast {
             self.lighten_side(&path, &mut effort);
             self.regroup(&path[..still_heavy], &mut effort);
         } else {
+            // A key with a route does not stray, so its `path` may be empty here.
             self.add_link_if_stray(&path, key, &mut effort);
             if segment.weight < COMB_WEIGHT || effort.split_pages.is_some() {
+                if route.is_some() {
+                    root.descend_past(access, &pins, key, |step| path.push(step))?;
+                }
                 self.regroup(&path, &mut effort);
             }
         }
         Ok(effort)
+    }
+
+    /// Adds the work of hashing a branch again. Returns false if an earlier change has paid for that, and so for all above it.
+    fn pass(&mut self, id: NodeId, seal_bytes: u32, effort: &mut Effort) -> bool {
+        let is_new = self.branches.insert(id);
+        if is_new {
+            effort.branches += 1;
+            effort.branch_seal_bytes += seal_bytes;
+        }
+        is_new
     }
 
     /// Notes that a deleted row is back. Otherwise its segment would seem to have room, and could be split for nothing.
@@ -222,24 +245,30 @@ impl Forecast {
         (changed, &mut self.wanted)
     }
 
-    pub fn look_up(&mut self, access: Access, root: &Root, key: &[u8]) -> Result<LookUpEffort, StoreError> {
-        let mut depth = 0;
+    pub fn look_up(
+        &mut self,
+        access: Access,
+        root: &Root,
+        route: Option<Route>,
+        key: &[u8],
+    ) -> Result<LookUpEffort, StoreError> {
+        let mut depth = route.map_or(0, Route::depth);
         let pins = Pins::default();
-        let found = root.descend_past(access, &pins, key, |_| depth += 1)?;
-        let Some((found, segment)) = found.zip(found.and_then(Tree::stored)) else {
+        let found = if route.is_some() { None } else { root.descend_past(access, &pins, key, |_| depth += 1)? };
+        let Some(segment) = route.map(Route::segment).or(found.and_then(Tree::stored)) else {
             return Ok(LookUpEffort::default());
         };
         let repeats_path = std::mem::replace(&mut self.last_looked_in, segment.label().id()) == segment.label().id();
         let mut effort = LookUpEffort { depth, repeats_path, ..LookUpEffort::default() };
         match found {
-            Tree::Comb(comb) if comb.could_hold(key) => {
+            Some(Tree::Comb(comb)) if comb.could_hold(key) => {
                 // Each side is cached by itself, so the look-up of any new key may have to read the rows again.
                 effort.unread_bytes = self.sought_in_combs.insert(key.to_vec()).then_some(segment.base.bytes);
                 if self.kept_combs.keep(comb) {
                     effort.opened.add(comb);
                 }
             }
-            Tree::Comb(_) => {}
+            Some(Tree::Comb(_)) => {}
             _ => effort.unread_bytes = self.looked_in.insert(segment.label().id()).then_some(segment.base.bytes),
         }
         Ok(effort)

@@ -9,6 +9,11 @@ pub fn bytes(bytes: &[u8]) {
     range(bytes.as_ptr(), bytes.len());
 }
 
+#[inline]
+pub fn items<T>(items: &[T]) {
+    range(items.as_ptr().cast(), size_of_val(items));
+}
+
 /// For bytes that will be read in order, and may be many. The processor's own prefetcher takes over after the start.
 #[inline]
 pub fn start_of(bytes: &[u8]) {

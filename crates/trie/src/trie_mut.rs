@@ -1,8 +1,8 @@
 //! Making the next version of a trie.
 
 use crate::{
-    Effort, LookUpEffort, Node, Root, Shape, Storage, StoreError, WantedReads, effort::Forecast, merge::merge,
-    rule::BYTES_PER_WEIGHT, storage::Access, waiting::Waiting,
+    Effort, LookUpEffort, Node, Root, Route, Shape, Storage, StoreError, WantedReads, effort::Forecast, find::find_in,
+    merge::merge, rule::BYTES_PER_WEIGHT, storage::Access, waiting::Waiting,
 };
 use foldhash::HashMap;
 use std::sync::Arc;
@@ -61,7 +61,19 @@ impl<'a> TrieMut<'a> {
 
     /// Says what it will cost to insert `row`, or with `deletes` to delete it. Call it just before [`Self::set`].
     pub fn forecast_change(&mut self, key: &[u8], row: &[u8], deletes: bool) -> Result<Effort, StoreError> {
-        let effort = self.forecast.change(self.access, &self.root, key, row, deletes)?;
+        self.forecast_change_by(None, key, row, deletes)
+    }
+
+    /// The same, but quicker with the key's route. One to another key, or in another version of the trie, is ignored.
+    pub fn forecast_change_by(
+        &mut self,
+        route: Option<Route>,
+        key: &[u8],
+        row: &[u8],
+        deletes: bool,
+    ) -> Result<Effort, StoreError> {
+        let route = route.filter(|route| route.leads_to(&self.root, key));
+        let effort = self.forecast.change(self.access, &self.root, route, key, row, deletes)?;
         if self.forecast.wanted.len() >= WANTED_READS_MAX {
             self.take_wanted_reads().start();
         }
@@ -78,12 +90,25 @@ impl<'a> TrieMut<'a> {
 
     /// Says what [`Self::get`] will cost.
     pub fn forecast_look_up(&mut self, key: &[u8]) -> Result<LookUpEffort, StoreError> {
-        self.forecast.look_up(self.access, &self.root, key)
+        self.forecast_look_up_by(None, key)
+    }
+
+    /// The same, but quicker with the key's route.
+    pub fn forecast_look_up_by(&mut self, route: Option<Route>, key: &[u8]) -> Result<LookUpEffort, StoreError> {
+        self.forecast.look_up(self.access, &self.root, route.filter(|route| route.leads_to(&self.root, key)), key)
     }
 
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
+        self.get_by(None, key)
+    }
+
+    /// The same, but quicker with the key's route.
+    pub fn get_by(&mut self, route: Option<Route>, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
         if let Some(row) = self.waiting.get(key) {
             return Ok(row.clone());
+        }
+        if let Some(route) = route.filter(|route| route.leads_to(&self.root, key)) {
+            return if route.is_absent() { Ok(None) } else { find_in(self.access, route.segment(), key) };
         }
         if let Some(row) = self.found.get(key) {
             return Ok(Some(row.clone()));

@@ -15,8 +15,8 @@ use troth_trie::StoreError;
 
 pub use troth_model::Signer;
 
-/// This many are decoded or admitted in about a millisecond, so sharing fewer would cost CPU and save hardly any time.
-pub(super) const CANDIDATES_PER_THREAD_MIN: usize = 1024;
+/// This many are admitted in about a millisecond, so sharing fewer would cost CPU and save hardly any time.
+const CANDIDATES_PER_THREAD_MIN: usize = 1024;
 
 /// Anyone can send a transaction in the name of a new key.
 const STANDINGS_MAX: usize = 1024;

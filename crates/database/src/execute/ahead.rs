@@ -3,109 +3,215 @@
 //! Transactions run one at a time, on one thread. Meanwhile the others prepare the transactions that come next.
 //! None of this is charged, and none of it can change a result.
 
-use super::{claims::Foreseen, foresight::Foresight, paths_ahead::PathsAhead, tables::pinned_primary_key, work};
+use super::{
+    claims::Foreseen,
+    foresight::Foresight,
+    routes_ahead::{HeldBytes, RouteBatch},
+    tables::pinned_primary_key,
+    work,
+};
 use crate::State;
-use std::sync::{
-    OnceLock,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    ops::Range,
+    sync::{
+        Mutex, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
-use troth_model::{
-    Cell, SignedTransaction, Statement, TableId, Transaction,
-    row::{self, Cells},
-};
+use troth_model::{Cell, SignedTransaction, Statement, TableId, Transaction, Value, row::Cells};
 use troth_trie::StoreError;
 
 /// What a row that is read ahead is reckoned to cost.
 const UNITS_PER_ROW: u64 = 20;
-/// Of one transaction.
+/// Of one transaction, so many inserted rows and so many other statements are reckoned at that.
 const ROWS_MAX: usize = 64;
-/// Of those that are read for a transaction that may fail at once, and so pay no more than its least charge.
+/// Of those that are read for a transaction that may fail at once, and so pay no more than its least charge. A large one
+/// has as many for each batch.
 const UNPAID_ROWS_MAX: usize = 4;
 
-/// A batch is enough work to be worth handing to another thread.
-pub const BATCH_TRANSACTIONS: usize = 32;
+/// A batch is enough work to be worth handing to another thread. It ends at either limit, if need be within a transaction.
+const BATCH_TRANSACTIONS: usize = 32;
+const BATCH_ROWS: usize = 128;
 
-/// A block's first transactions, in batches that any thread may prepare while earlier ones run.
-pub struct ReadAhead<'a> {
+/// What all of one block's reading ahead shares.
+pub struct Lookout<'a> {
     parent: &'a State,
-    /// By their places among the candidates. Those that will not run are left out.
-    likely: &'a [Option<&'a Transaction>],
     foresight: Foresight<'a>,
-    prepared: Vec<OnceLock<Prepared>>,
+    held_bytes: HeldBytes,
+    /// What the transactions that were read ahead so far are reckoned to cost.
+    reckoned_work: u64,
+}
+
+/// Some of a block's transactions, in batches that any thread may prepare while earlier ones run.
+pub struct ReadAhead<'a> {
+    lookout: &'a Lookout<'a>,
+    parts: Vec<Part<'a>>,
+    batches: Vec<Batch>,
     next_batch: AtomicUsize,
 }
 
-type Prepared = Result<(Foreseen, PathsAhead), StoreError>;
+/// A transaction, or some of the rows that it inserts.
+struct Part<'a> {
+    /// Among the block's candidates.
+    place: usize,
+    transaction: &'a Transaction,
+    rows: Range<usize>,
+    /// How many of the transaction's first rows have [`NewRow::is_paid`].
+    paid_rows: usize,
+}
 
-impl<'a> ReadAhead<'a> {
-    pub fn new(parent: &'a State, likely: &'a [Option<&'a Transaction>]) -> Self {
-        let foresight = Foresight::new(parent, likely.iter().flatten().count());
-        let prepared = likely.chunks(BATCH_TRANSACTIONS).map(|_| OnceLock::new()).collect();
-        Self { parent, likely, foresight, prepared, next_batch: 0.into() }
+struct Batch {
+    parts: Range<usize>,
+    /// The thread that runs the statements takes it out.
+    prepared: OnceLock<Mutex<Option<Prepared>>>,
+}
+
+type Prepared = Result<(Foreseen, RouteBatch), StoreError>;
+
+/// A row that a transaction inserts into a table that exists. Nothing else about it has been checked.
+pub struct NewRow<'a> {
+    /// That of its transaction among the block's candidates.
+    pub place: usize,
+    pub table: TableId,
+    pub cells: Cells<'a>,
+    /// Whether the transaction's least charge covers finding the row's routes, even if it fails at once.
+    pub is_paid: bool,
+}
+
+impl<'a> Lookout<'a> {
+    /// `least_work` is that of all the transactions that are likely to run.
+    pub fn new(parent: &'a State, least_work: u64) -> Self {
+        Self {
+            parent,
+            foresight: Foresight::new(parent, least_work),
+            held_bytes: HeldBytes::default(),
+            reckoned_work: 0,
+        }
     }
 
+    /// Plans the batches for the next transactions, each given with its place, as far as a block could pay for reading
+    /// ahead. A lying leader may offer many more.
+    pub fn read_ahead<'t>(
+        &'t mut self,
+        likely: impl Iterator<Item = (usize, &'t SignedTransaction, &'t Transaction)>,
+    ) -> ReadAhead<'t> {
+        let (parent, mut parts) = (self.parent, Vec::new());
+        for (place, signed, transaction) in likely {
+            let least = work::least(parent.rules(), signed);
+            let inserted_rows = inserted(parent, transaction).count();
+            let looked_up = inserted_rows.min(ROWS_MAX) + replaced(parent, transaction).count();
+            self.reckoned_work += least + looked_up as u64 * UNITS_PER_ROW;
+            if self.reckoned_work > parent.rules().block_work_max {
+                break;
+            }
+            let paid_rows = paid_rows(parent, transaction, least);
+            let rows = paid_rows.max(inserted_rows.min(UNPAID_ROWS_MAX));
+            let part = |first: usize| Part { place, transaction, rows: first..rows.min(first + BATCH_ROWS), paid_rows };
+            parts.extend((0..rows.max(1)).step_by(BATCH_ROWS).map(part));
+        }
+        ReadAhead { lookout: self, batches: batches_of(&parts), parts, next_batch: 0.into() }
+    }
+}
+
+fn batches_of(parts: &[Part]) -> Vec<Batch> {
+    let (mut batches, mut rows) = (Vec::<Batch>::new(), 0);
+    for (n, part) in parts.iter().enumerate() {
+        rows += part.rows.len();
+        match batches.last_mut() {
+            Some(last) if last.parts.len() < BATCH_TRANSACTIONS && rows <= BATCH_ROWS => last.parts.end += 1,
+            _ => {
+                batches.push(Batch { parts: n..n + 1, prepared: OnceLock::new() });
+                rows = part.rows.len();
+            }
+        }
+    }
+    batches
+}
+
+impl ReadAhead<'_> {
     pub fn batches(&self) -> usize {
-        self.prepared.len()
+        self.batches.len()
+    }
+
+    /// Whether there is such a batch, and it must be ready before the transaction at `place` runs.
+    pub fn is_due(&self, batch: usize, place: usize) -> bool {
+        self.batches.get(batch).is_some_and(|batch| self.parts[batch.parts.start].place <= place)
     }
 
     /// Prepares the first batch that no thread has begun. Returns false if there is none.
     pub fn prepare_next(&self) -> bool {
-        self.prepare(self.next_batch.fetch_add(1, Relaxed)).is_some()
+        self.batches.get(self.next_batch.fetch_add(1, Relaxed)).map(|batch| self.prepared(batch)).is_some()
     }
 
-    /// Returns the groups that were added up for this batch. While another thread prepares it, this one prepares later ones.
-    pub fn wait_for(&self, batch: usize) -> Result<Foreseen, StoreError> {
-        while self.prepared.get(batch).is_some_and(|prepared| prepared.get().is_none()) && self.prepare_next() {}
-        let Some(prepared) = self.prepare(batch) else { return Ok(Foreseen::new()) };
-        let (foreseen, paths) = prepared.as_ref().map_err(StoreError::clone)?;
-        paths.prefetch(self.parent);
-        Ok(foreseen.clone())
+    /// Returns the groups that were added up for this batch, and its routes. While another thread prepares it, this one
+    /// prepares later ones.
+    pub fn take(&self, batch: usize) -> Prepared {
+        let batch = &self.batches[batch];
+        while batch.prepared.get().is_none() && self.prepare_next() {}
+        self.prepared(batch).lock().expect("no holder panics").take().expect("each batch is taken once")
     }
 
-    fn prepare(&self, batch: usize) -> Option<&Prepared> {
-        let (parent, transactions) = (self.parent, self.likely.chunks(BATCH_TRANSACTIONS).nth(batch)?);
-        let transactions = || transactions.iter().copied().flatten();
-        Some(self.prepared[batch].get_or_init(|| {
-            let paths = PathsAhead::of(parent, transactions());
-            paths.prefetch_filters(parent);
+    fn prepared<'b>(&self, batch: &'b Batch) -> &'b Mutex<Option<Prepared>> {
+        batch.prepared.get_or_init(|| Some(self.prepare(&self.parts[batch.parts.clone()])).into())
+    }
+
+    fn prepare(&self, parts: &[Part]) -> Prepared {
+        let Lookout { parent, foresight, held_bytes, .. } = self.lookout;
+        let mut rows = Vec::with_capacity(parts.iter().map(|part| part.rows.len()).sum());
+        rows.extend(parts.iter().flat_map(|part| part.new_rows(parent)));
+        let routes = RouteBatch::find(parent, &rows, held_bytes);
+
+        let (mut reading, mut first_row) = (Vec::new(), 0);
+        for part in parts {
             // An insert looks its key up too, and a filter lets a few of those through to the disk.
-            let looked_up = |one| replaced(parent, one).chain(inserted(parent, one)).take(UNPAID_ROWS_MAX);
-            let mut reading = Vec::new();
-            for (table, like) in transactions().flat_map(looked_up) {
+            let doubtful = (first_row..first_row + part.rows.len()).filter(|&row| !routes.is_free(row));
+            let inserted = doubtful.map(|row| (rows[row].table, rows[row].cells.clone()));
+            let replaced = (part.rows.start == 0).then(|| replaced(parent, part.transaction)).into_iter().flatten();
+            for (table, like) in replaced.chain(inserted).take(UNPAID_ROWS_MAX) {
                 if parent.start_reading(table, &like)? {
                     reading.push((table, like));
                 }
             }
-            let foreseen = self.foresight.add_up(transactions());
-            reading.iter().try_for_each(|(table, like)| parent.read_ahead(*table, like))?;
-            Ok((foreseen, paths))
-        }))
+            first_row += part.rows.len();
+        }
+        let foreseen = foresight.add_up(rows.iter().map(|row| (row.table, &row.cells[..])));
+        reading.iter().try_for_each(|(table, like)| parent.read_ahead(*table, like))?;
+        Ok((foreseen, routes))
     }
 }
 
-/// The first of the `candidates`, decoded, as far as a block could pay for reading ahead. A lying leader may offer many more.
-pub fn affordable<'a>(
-    state: &State,
-    candidates: impl Iterator<Item = (&'a SignedTransaction, Option<&'a Transaction>)>,
-) -> Vec<Option<&'a Transaction>> {
-    let mut all = 0;
-    let fits = |&(candidate, transaction): &(&SignedTransaction, Option<&Transaction>)| {
-        let Some(transaction) = transaction else { return true };
-        let rows = inserted(state, transaction).chain(replaced(state, transaction)).count() as u64;
-        all += work::least(state.rules(), candidate) + rows * UNITS_PER_ROW;
-        all <= state.rules().block_work_max
-    };
-    candidates.take_while(fits).map(|(_, transaction)| transaction).collect()
+impl<'a> Part<'a> {
+    fn new_rows(&self, state: &State) -> impl Iterator<Item = NewRow<'a>> {
+        let rows = self.rows.clone().zip(inserted(state, self.transaction).skip(self.rows.start));
+        rows.map(|(n, (table, values))| {
+            let cells = [Cell::Null; 2].into_iter().chain(values.iter().map(Value::cell)).collect();
+            NewRow { place: self.place, table, cells, is_paid: n < self.paid_rows }
+        })
+    }
 }
 
-/// The first rows that it inserts into tables that exist. Nothing else about them has been checked.
-pub fn inserted<'a>(state: &State, transaction: &'a Transaction) -> impl Iterator<Item = (TableId, Cells<'a>)> {
+/// How many of the first rows that `transaction` inserts can be prepared for `work`. Each takes about a unit for each index
+/// and each unit of its weight, beside the conditions of its table's indexes and rules.
+fn paid_rows(state: &State, transaction: &Transaction, work: u64) -> usize {
+    let (schema, mut spent) = (&state.0.schema, 0);
+    let is_paid = |&(table, values): &(TableId, &[Value])| {
+        let bytes: usize = values.iter().filter_map(|value| Some(value.cell().bytes()?.len())).sum();
+        let (indexes, constraints) = (schema.enforced[usize::from(table.0)].indexes.len(), schema.constraints(table));
+        spent += (indexes * (1 + bytes / 128)) as u64
+            + constraints.price.per_row(bytes)
+            + constraints.of_index_conditions.per_row(bytes);
+        spent <= work
+    };
+    inserted(state, transaction).take_while(is_paid).count()
+}
+
+/// The rows that it inserts into tables that exist.
+fn inserted<'a>(state: &State, transaction: &'a Transaction) -> impl Iterator<Item = (TableId, &'a [Value])> {
     let inserts = transaction.statements.iter().filter_map(|statement| match statement {
         Statement::Insert { table, rows } if state.catalogue().table(*table).is_some() => Some((*table, rows)),
         _ => None,
     });
-    let whole = |values| [Cell::Null; 2].into_iter().chain(row::cells(values)).collect();
-    inserts.flat_map(move |(table, rows)| rows.iter().map(move |values| (table, whole(values)))).take(ROWS_MAX)
+    inserts.flat_map(move |(table, rows)| rows.iter().map(move |values| (table, &values[..])))
 }
 
 /// The primary keys that its first updates and deletes name.
@@ -123,7 +229,7 @@ mod tests {
     use super::*;
     use crate::StateBuilder;
     use std::sync::Arc;
-    use troth_model::{Catalogue, Hash, SecretKey, Timestamp, Value, system};
+    use troth_model::{Catalogue, Hash, SecretKey, Timestamp, system};
     use troth_trie::MemoryStore;
 
     #[test]
@@ -137,7 +243,8 @@ mod tests {
                 vec![Statement::Insert { table: system::keys::TABLE, rows: vec![vec![Value::Int(1)]; rows] }];
             let one =
                 Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(0), reads: None, statements };
-            affordable(&state, std::iter::repeat_n((&one.clone().sign(Hash::default(), &key), Some(&one)), 5000)).len()
+            let signed = one.clone().sign(Hash::default(), &key);
+            Lookout::new(&state, 0).read_ahead((0..5000).map(|place| (place, &signed, &one))).parts.len()
         };
         assert_eq!(affordable_of_5000(1), 5000);
         let look_ups = affordable_of_5000(ROWS_MAX) * ROWS_MAX;

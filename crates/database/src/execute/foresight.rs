@@ -1,7 +1,6 @@
 //! Adding up the groups that a block's rules over sums will check, before the transactions run.
 
 use super::{
-    ahead,
     claims::{Foreseen, GroupName, figures_before, groups_of},
     harmless::is_harmless,
     work::{self, Work},
@@ -14,14 +13,13 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
-use troth_model::{Balance, Transaction};
+use troth_model::{Balance, Cell, TableId};
 
-/// Foresight may be wasted on a transaction that pays nothing for it, so there is only so much for each.
-const ROWS_FORESEEN: usize = 4;
+/// Foresight may be wasted on a transaction that pays nothing for it, so there is only so much for each group.
 const WORK_FORESEEN: u64 = 500;
 const GROUPS_FORESEEN: usize = (work::BLOCK_MAX / WORK_FORESEEN) as usize;
-/// For each transaction of the block. It is about twice the least that one pays.
-const WORK_FORESEEN_ON_AVERAGE: u64 = 200;
+/// In all, it may take so many times the least that the block's transactions pay.
+const WORK_PER_LEAST_WORK: u64 = 2;
 
 /// One block's threads share this. Which groups they foresee varies, but no result or charge depends on that.
 pub struct Foresight<'a> {
@@ -32,21 +30,21 @@ pub struct Foresight<'a> {
 }
 
 impl<'a> Foresight<'a> {
-    pub fn new(parent: &'a State, transactions: usize) -> Self {
-        let work_max = transactions as u64 * WORK_FORESEEN_ON_AVERAGE;
+    pub fn new(parent: &'a State, least_work: u64) -> Self {
+        let work_max = least_work * WORK_PER_LEAST_WORK;
         Self { parent, begun: Mutex::default(), work_done: 0.into(), work_max }
     }
 
-    /// Adds up the groups that `transactions` insert into, unless an earlier call has. What fails here is left for the
+    /// Adds up the groups that `rows` go into, unless an earlier call has. What fails here is left for the
     /// transaction to meet.
-    pub fn add_up<'t>(&self, transactions: impl Iterator<Item = &'t Transaction>) -> Foreseen {
+    pub fn add_up<'t>(&self, rows: impl Iterator<Item = (TableId, &'t [Cell<'t>])>) -> Foreseen {
         let (parent, mut foreseen) = (self.parent, Foreseen::new());
-        for (id, row) in transactions.flat_map(|one| ahead::inserted(parent, one).take(ROWS_FORESEEN)) {
+        for (id, row) in rows {
             let needs_check = |Balance { figures, claim, .. }: &Balance| {
                 !parent.rules().skips_harmless_sums
-                    || !is_harmless(claim, &Vec::from_iter(figures.iter().map(|one| one.share_of(&row))))
+                    || !is_harmless(claim, &Vec::from_iter(figures.iter().map(|one| one.share_of(row))))
             };
-            for (name, balance) in groups_of(id, &parent.0.schema.enforced[usize::from(id.0)], &row) {
+            for (name, balance) in groups_of(id, &parent.0.schema.enforced[usize::from(id.0)], row) {
                 if needs_check(balance) && self.may_begin(&name) {
                     let mut work = Work::up_to(WORK_FORESEEN);
                     let values = figures_before(parent, &name, &mut work).ok();
@@ -69,7 +67,6 @@ mod tests {
     use super::*;
     use crate::StateBuilder;
     use std::sync::Arc;
-    use troth_model::{SecretKey, Statement, Timestamp};
     use troth_trie::MemoryStore;
 
     /// Transactions that fail at once pay about 100 units each, whatever was foreseen for them.
@@ -87,14 +84,9 @@ mod tests {
         let table = catalogue.find("t").unwrap().0;
         let state =
             StateBuilder::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap().finish().unwrap();
-        let insert = |n: i64| {
-            let rows = Vec::from_iter((4 * n..4 * n + 4).map(|id| vec![id.into(), id.into(), "".into()]));
-            let (signer, statements) =
-                (SecretKey::from_seed([1; 32]).public(), vec![Statement::Insert { table, rows }]);
-            Transaction { signer, salt: [0; 16], expiry: Timestamp(0), reads: None, statements }
-        };
-        let block = Vec::from_iter((0..1000).map(insert));
-        let foreseen = Foresight::new(&state, block.len()).add_up(block.iter());
+        let row = |id| [Cell::Null, Cell::Null, Cell::Int(id), Cell::Int(id), Cell::Bytes(b"")];
+        let rows = Vec::from_iter((0..4000).map(row));
+        let foreseen = Foresight::new(&state, 1000 * 100).add_up(rows.iter().map(|row| (table, &row[..])));
         let work: u64 = foreseen.values().map(|(_, took)| took).sum();
         assert!((200_000..240_000).contains(&work), "{work} units");
     }

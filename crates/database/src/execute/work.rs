@@ -64,13 +64,17 @@ impl<'a> Spending<'a> {
         Self { rules, allowance, total: 0, by_member: BTreeMap::new(), least_by_member: BTreeMap::new() }
     }
 
+    pub fn is_full(&self) -> bool {
+        self.total >= self.rules.block_work_max.min(self.allowance.block)
+    }
+
     pub fn has_room_for(&self, member: i64) -> bool {
-        let Allowance { block, member: share, used } = self.allowance;
+        let Allowance { member: share, used, .. } = self.allowance;
         let spent = [used, &self.by_member]
             .into_iter()
             .filter_map(|work| work.get(&member))
             .fold(0u64, |all, work| all.saturating_add(*work));
-        self.total < self.rules.block_work_max.min(*block) && spent < *share
+        !self.is_full() && spent < *share
     }
 
     pub fn add(&mut self, member: i64, least: u64, more: u64) {

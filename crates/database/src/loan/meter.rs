@@ -12,6 +12,8 @@ use troth_trie::{Effort, Storage};
 const DECODED_BYTES_PER_BYTE: usize = 72;
 /// A transaction's signer, salt and signature, which do not grow.
 const FIXED_BYTES: usize = 32 + 16 + 64;
+/// The part of [`LightBlock::DECODED_BYTES`] that is kept for [`Meter::decode`].
+const UNEXPECTED_BYTES_MAX: u64 = 100_000;
 /// These two are apart from the node's seal and prefix.
 const BRANCH_BYTES: u64 = 80;
 const SEGMENT_BYTES: u64 = 232;
@@ -59,7 +61,7 @@ impl Meter {
             let held = AtomicU64::new(0);
             let decode_if_light = |signed: &SignedTransaction| {
                 let most = decoded_bytes_max(signed);
-                (held.fetch_add(most, Relaxed) + most <= LightBlock::DECODED_BYTES).then(|| {
+                (held.fetch_add(most, Relaxed) + most <= LightBlock::DECODED_BYTES - UNEXPECTED_BYTES_MAX).then(|| {
                     let transaction = signed.transaction();
                     let bytes = inserts_bytes(&transaction).map_or(most, |bytes| (bytes + signed.bytes().len()) as u64);
                     held.fetch_sub(most.saturating_sub(bytes), Relaxed);
@@ -74,9 +76,9 @@ impl Meter {
         signed.map(SignedTransaction::transaction).collect()
     }
 
-    /// For a transaction that is decoded while no other is held.
+    /// For a transaction that was not expected to run, and so is decoded beside those of its window.
     pub fn decode(&self, signed: &SignedTransaction) -> Transaction {
-        if decoded_bytes_max(signed) > LightBlock::DECODED_BYTES {
+        if decoded_bytes_max(signed) > UNEXPECTED_BYTES_MAX {
             self.recall();
         }
         signed.transaction()

@@ -125,7 +125,7 @@ impl PageBody {
     }
 
     /// Starts to fetch the branch that the page starts at into the processor's cache.
-    pub(super) fn prefetch_top(&self) {
+    pub(crate) fn prefetch_top(&self) {
         if let PagePlace::Memory(top) = &*lock(&self.0) {
             top.prefetch();
         }

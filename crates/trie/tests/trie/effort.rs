@@ -5,7 +5,8 @@ use crate::{
     model::Writer,
     world::{World, tight},
 };
-use troth_trie::{MemoryBudget, ReadBudget, TrieMut};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use troth_trie::{MemoryBudget, ReadBudget, Routes, TrieMut};
 
 /// Servers that disagreed about an effort would disagree about which transactions ran out of work units.
 #[test]
@@ -35,6 +36,53 @@ fn efforts_do_not_depend_on_how_a_server_stores_its_rows() {
         };
         assert!(efforts(World::new(MemoryBudget::of_cache(1 << 20)), false) == efforts(World::new(tight(seed)), true));
     });
+}
+
+/// Which keys have routes depends on a server's memory and on its threads' timing.
+#[test]
+fn routes_change_no_effort_and_no_look_up() {
+    let (routed, absent) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    for_each_seed(32, |seed| {
+        let mut world = World::new(if seed % 2 == 0 { MemoryBudget::of_cache(1 << 20) } else { tight(seed) });
+        let mut writer = Writer::new(seed);
+        for block in 0..30 {
+            for (trie, shape) in world.shapes.iter().enumerate() {
+                let root = &world.state.roots[trie];
+                let [mut plain, mut guided] = [(); 2].map(|()| TrieMut::new(shape, &world.storage, root));
+                let changes = writer.changes(shape, &mut world.state.rows[trie]);
+                let mut routes = Routes::default();
+                changes.iter().for_each(|(key, _)| _ = routes.add(key));
+                routes.find(root);
+                if shape.id.index == 0 {
+                    routes.look_up(shape);
+                }
+                let count = changes.len();
+                for (n, (key, row)) in changes.into_iter().enumerate() {
+                    if block % 3 == 0 && n == count / 2 {
+                        // The routes are of an older version from here on.
+                        [&mut plain, &mut guided].into_iter().for_each(|draft| draft.apply_waiting().unwrap());
+                    }
+                    // Now and then it is another key's.
+                    let route = routes.get(if n % 7 == 0 { (n + 1) % count } else { n });
+                    routed.fetch_add(route.is_some().into(), Relaxed);
+                    absent.fetch_add(route.is_some_and(|route| route.is_absent()).into(), Relaxed);
+                    assert_eq!(guided.forecast_look_up_by(route, &key), plain.forecast_look_up(&key));
+                    let found = plain.get(&key).unwrap();
+                    assert_eq!(guided.get_by(route, &key).unwrap(), found);
+                    let (changed, deletes) = (row.clone().or(found).unwrap(), row.is_none());
+                    let effort = plain.forecast_change(&key, &changed, deletes);
+                    assert_eq!(guided.forecast_change_by(route, &key, &changed, deletes), effort);
+                    plain.set(&key, row.clone());
+                    guided.set(&key, row);
+                }
+                world.state.roots[trie] = guided.finish().unwrap().0;
+            }
+            if block % 4 == 0 {
+                world.save().unwrap();
+            }
+        }
+    });
+    assert!(routed.load(Relaxed) > 10_000 && absent.load(Relaxed) > 1000, "{routed:?} and {absent:?}");
 }
 
 #[test]
