@@ -166,12 +166,16 @@ impl Forecast {
             self.lighten_side(&path, &mut effort);
             self.regroup(&path[..still_heavy], &mut effort);
         } else {
-            // A key with a route does not stray, so its `path` may be empty here.
+            let regroups = segment.weight < COMB_WEIGHT || effort.split_pages.is_some();
+            // Both of these look at the nodes around the path, unless an earlier change has. With no path they do nothing.
+            if let Some(route) = route
+                && (route.new_link().is_some_and(|link| !self.new_links.contains(&link))
+                    || regroups && route.steps().next().is_some_and(|last| !self.regrouped.contains(&last.id)))
+            {
+                root.descend_past(access, &pins, key, |step| path.push(step))?;
+            }
             self.add_link_if_stray(&path, key, &mut effort);
-            if segment.weight < COMB_WEIGHT || effort.split_pages.is_some() {
-                if route.is_some() {
-                    root.descend_past(access, &pins, key, |step| path.push(step))?;
-                }
+            if regroups {
                 self.regroup(&path, &mut effort);
             }
         }

@@ -272,6 +272,12 @@ impl Tree {
         prefetch::range(self.start(), HEAD_BYTES);
     }
 
+    /// The same for all that a search reads of the node: only the head of a branch, but the whole of a segment.
+    #[inline(always)]
+    pub fn prefetch_to_pass(&self) {
+        if matches!(self, Self::Segment(_)) { self.prefetch() } else { self.prefetch_head() }
+    }
+
     #[inline(always)]
     fn start(&self) -> *const u8 {
         match self {

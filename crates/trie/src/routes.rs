@@ -32,6 +32,8 @@ pub struct Routes {
 struct Key {
     bytes: Range<u32>,
     end: Option<u32>,
+    /// If the key strays from the prefixes of the last branches, the highest of those steps, and the bit at which it does.
+    stray: Option<(u32, u16)>,
     is_absent: bool,
 }
 
@@ -39,6 +41,7 @@ struct Key {
 pub(crate) struct Step {
     pub id: NodeId,
     pub seal_bytes: u32,
+    prefix_bits: u16,
     parent: Option<u32>,
 }
 
@@ -48,7 +51,7 @@ struct End {
     depth: u32,
 }
 
-/// The way to one key's segment. The key has the prefix of every branch on it.
+/// The way to one key's segment.
 #[derive(Clone, Copy)]
 pub struct Route<'a> {
     routes: &'a Routes,
@@ -72,14 +75,16 @@ impl Routes {
     pub fn add(&mut self, key: &[u8]) -> usize {
         let start = self.key_bytes.len() as u32;
         self.key_bytes.extend_from_slice(key);
-        self.keys.push(Key { bytes: start..self.key_bytes.len() as u32, end: None, is_absent: false });
+        self.keys.push(Key { bytes: start..self.key_bytes.len() as u32, end: None, stray: None, is_absent: false });
         self.keys.len() - 1
     }
 
+    #[inline]
     pub fn key(&self, number: usize) -> &[u8] {
         self.bytes_of(&self.keys[number])
     }
 
+    #[inline]
     pub fn get(&self, number: usize) -> Option<Route<'_>> {
         let key = &self.keys[number];
         Some(Route { routes: self, key, end: &self.ends[key.end? as usize] })
@@ -94,8 +99,12 @@ impl Routes {
         for Descent { tree, places, parent, depth, .. } in self.descend(&pins, top, &mut numbers) {
             let Tree::Segment(segment) = tree else { unreachable!("a descent ends at a segment") };
             for &number in &numbers[places] {
-                let is_stray = parent.is_some_and(|(branch, _)| !branch.label().covers(self.key(number)));
-                self.keys[number].end = (!is_stray).then_some(self.ends.len() as u32);
+                self.keys[number].end = Some(self.ends.len() as u32);
+                self.keys[number].stray = parent.and_then(|(branch, step)| {
+                    let bit = branch.label().agreement(self.key(number)) as u16;
+                    let strayed_from = self.steps_from(Some(step)).take_while(|(_, step)| step.prefix_bits > bit);
+                    strayed_from.last().map(|(highest, _)| (highest, bit))
+                });
             }
             self.ends.push(End { segment: segment.clone(), parent: parent.map(|(_, step)| step), depth });
         }
@@ -114,12 +123,13 @@ impl Routes {
                         let Descent { tree, places, parent, depth, .. } = descent;
                         let (label, step) = (branch.label(), self.steps.len() as u32);
                         let seal_bytes = label.seal.len() as u32;
-                        self.steps.push(Step { id: label.id(), seal_bytes, parent: parent.map(|(_, step)| step) });
+                        let (id, prefix_bits) = (label.id(), label.prefix_bits as u16);
+                        self.steps.push(Step { id, seal_bytes, prefix_bits, parent: parent.map(|(_, step)| step) });
                         let goes_left = |&number: &usize| !bits::is_set(self.key(number), label.prefix_bits);
                         let middle = places.start + partition(&mut numbers[places.clone()], goes_left);
                         for (child, places) in branch.iter().zip([places.start..middle, middle..places.end]) {
                             if !places.is_empty() {
-                                child.prefetch();
+                                child.prefetch_to_pass();
                                 let (parent, depth) = (Some((tree, step)), depth + 1);
                                 next_level.push(Descent { tree: child, places, parent, depth, is_top_fetched: false });
                             }
@@ -134,7 +144,10 @@ impl Routes {
                             next_level.push(Descent { tree, is_top_fetched: false, ..descent });
                         }
                     }
-                    Tree::Segment(_) => ended.push(descent),
+                    Tree::Segment(_) => {
+                        descent.parent.iter().for_each(|(branch, _)| branch.prefetch());
+                        ended.push(descent);
+                    }
                     Tree::Branch(_) | Tree::Comb(_) => {}
                 }
             }
@@ -168,6 +181,13 @@ impl Routes {
             + self.ends.capacity() * size_of::<End>()
     }
 
+    /// This step and those above it, with their numbers.
+    fn steps_from(&self, lowest: Option<u32>) -> impl Iterator<Item = (u32, &Step)> {
+        let step = move |number: Option<u32>| number.map(|number| (number, &self.steps[number as usize]));
+        std::iter::successors(step(lowest), move |(_, below)| step(below.parent))
+    }
+
+    #[inline]
     fn bytes_of(&self, key: &Key) -> &[u8] {
         &self.key_bytes[key.bytes.start as usize..key.bytes.end as usize]
     }
@@ -194,8 +214,12 @@ impl<'a> Route<'a> {
 
     /// The branches, from the segment up.
     pub(crate) fn steps(self) -> impl Iterator<Item = &'a Step> {
-        let step = move |number: Option<u32>| Some(&self.routes.steps[number? as usize]);
-        std::iter::successors(step(self.end.parent), move |below| step(below.parent))
+        self.routes.steps_from(self.end.parent).map(|(_, step)| step)
+    }
+
+    /// If inserting the key makes a new link, the node that this is above, and the bit at which it forks.
+    pub(crate) fn new_link(self) -> Option<(NodeId, usize)> {
+        self.key.stray.map(|(step, bit)| (self.routes.steps[step as usize].id, bit.into()))
     }
 }
 

@@ -153,9 +153,8 @@ impl Run {
                 break;
             }
             let time = first_time.after(TestChain::BLOCK_INTERVAL * bundle / self.bundles_per_block as u32);
-            let newest = self.newest();
             let numbers = first_write + sent..first_write + sent + self.bundle_rows;
-            let made = Bundle::new(&newest.test_chain, &self.ledger, numbers, self.soak.batch_rows, time);
+            let made = Bundle::new(&self.newest().test_chain, &self.ledger, numbers, self.soak.batch_rows, time);
             if queue.send(made).is_err() {
                 break;
             }
