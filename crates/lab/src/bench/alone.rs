@@ -42,6 +42,8 @@ pub struct Alone {
     /// How many entries it should hold.
     entries: u64,
     limits: Limits,
+    /// Whether the tails or the interiors were given a limit, which a server's own would replace.
+    has_own_limits: bool,
     folder: PathBuf,
 }
 
@@ -139,17 +141,30 @@ impl Alone {
             earlier_writes: writes,
         };
         let entries = count(&test_chain, "entries");
-        Ok((Self { test_chain, ledger: ledger.into(), writes, entries, limits, folder: folder.into() }, started))
+        Ok((
+            Self {
+                test_chain,
+                ledger: ledger.into(),
+                writes,
+                entries,
+                limits,
+                has_own_limits: false,
+                folder: folder.into(),
+            },
+            started,
+        ))
     }
 
     /// From now on, tails may take only this share of the memory that they take now.
-    pub fn limit_tails(&self, percent: u64) {
+    pub fn limit_tails(&mut self, percent: u64) {
+        self.has_own_limits = true;
         let database = &self.test_chain.database;
         database.limit_resident_bytes(database.usage().resident_bytes * percent / 100);
     }
 
     /// The same for the interiors.
-    pub fn limit_interiors(&self, percent: u64) {
+    pub fn limit_interiors(&mut self, percent: u64) {
+        self.has_own_limits = true;
         let database = &self.test_chain.database;
         database.limit_interior_bytes(database.usage().fixed_bytes * percent / 100);
     }

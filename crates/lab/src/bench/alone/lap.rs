@@ -4,6 +4,7 @@ use super::usage::{Memory, Usage};
 use crate::bench::{Percentiles, histogram::Distribution};
 use serde::Serialize;
 use std::{ops::AddAssign, path::Path, time::Duration};
+use troth_testkit::TestChain;
 
 /// What happened in one lap or in several, and how things stood at the end. A figure for each row is `null` in JSON if
 /// no row was written.
@@ -32,6 +33,11 @@ pub struct Lap {
     /// Resident, so without the system's cache of files. The peak is since the process started.
     pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
+    /// Three parts of that memory: the saved interiors and tails, the cache, and what the next save will free. The rest is
+    /// mostly the allocator's.
+    pub tries_bytes: u64,
+    pub cache_bytes: u64,
+    pub unsaved_bytes: u64,
     /// The whole folder, so also history, receipts and space that is waiting to be reused.
     pub disk_bytes: u64,
     pub disk_bytes_per_row: f64,
@@ -54,8 +60,8 @@ pub struct Counts {
 }
 
 impl Lap {
-    /// `entries` is how many the database in `folder` now holds.
-    pub(super) fn new(counts: &Counts, folder: &Path, entries: u64) -> Self {
+    /// `entries` is how many the chain's database, which is in `folder`, now holds.
+    pub(super) fn new(counts: &Counts, test_chain: &TestChain, folder: &Path, entries: u64) -> Self {
         let seconds = counts.time.as_secs_f64();
         let rows = counts.rows as f64;
         let queries = counts.queries as f64;
@@ -78,6 +84,9 @@ impl Lap {
             cores: counts.process.cpu.as_secs_f64() / seconds,
             memory_bytes: memory.resident_bytes,
             peak_memory_bytes: memory.peak_bytes,
+            tries_bytes: test_chain.database.usage().memory_bytes(),
+            cache_bytes: test_chain.state().cache_stats().bytes,
+            unsaved_bytes: test_chain.database.unsaved_bytes() as u64,
             disk_bytes,
             disk_bytes_per_row: disk_bytes as f64 / entries as f64,
         }

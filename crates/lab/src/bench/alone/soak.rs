@@ -25,7 +25,7 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_cli::Interrupt;
-use troth_node::Timing;
+use troth_node::{Limits, Timing, execution::make_headroom};
 use troth_testkit::{
     TestChain,
     workload::{Class, Ledger},
@@ -63,7 +63,9 @@ struct Run {
     soak: Soak,
     bundle_rows: u64,
     bundles_per_block: u64,
-    unsaved_bytes_max: usize,
+    limits: Limits,
+    /// Whether each save first answers an excess of memory, as a server's does.
+    holds_to_memory: bool,
     ledger: Arc<Ledger>,
     folder: PathBuf,
     start: Instant,
@@ -86,7 +88,8 @@ impl Alone {
             soak,
             bundle_rows,
             bundles_per_block: block_rows.div_ceil(bundle_rows),
-            unsaved_bytes_max: self.limits.unsaved_bytes,
+            limits: self.limits,
+            holds_to_memory: !self.has_own_limits,
             ledger: self.ledger.clone(),
             folder: self.folder.clone(),
             start: Instant::now(),
@@ -120,7 +123,10 @@ impl Run {
     /// Ends each lap on time, however far behind the work is. Returns `None` if it had to stop early.
     fn watch(&self, must_stop: impl Fn() -> bool, mut report: impl FnMut(Lap)) -> Option<Lap> {
         let read = || (Instant::now(), Usage::of_process(), Usage::of_device(&self.folder));
-        let figures = |counts: &Counts| Lap::new(counts, &self.folder, self.newest().entries);
+        let figures = |counts: &Counts| {
+            let newest = self.newest();
+            Lap::new(counts, &newest.test_chain, &self.folder, newest.entries)
+        };
         let mut before = read();
         let mut total = Counts::default();
         for lap in 1..=self.soak.laps {
@@ -169,7 +175,7 @@ impl Run {
         loop {
             let block = waiting.iter().take(self.bundles_per_block as usize).fold(Bundle::default(), Bundle::join);
             // Like a server, it executes nothing while the store is too far behind.
-            while alone.test_chain.database.unsaved_bytes() > 2 * self.unsaved_bytes_max && self.pause() {}
+            while alone.test_chain.database.unsaved_bytes() > 2 * self.limits.unsaved_bytes && self.pause() {}
             if self.is_over.load(Relaxed) || block.writes == 0 {
                 return Ok(());
             }
@@ -188,7 +194,10 @@ impl Run {
         let interval = Duration::from_millis(Timing::default().save_interval_ms.into());
         let mut due = self.start + interval;
         while self.pause() {
-            if Instant::now() >= due || database.unsaved_bytes() >= self.unsaved_bytes_max {
+            if Instant::now() >= due || database.unsaved_bytes() >= self.limits.unsaved_bytes {
+                if self.holds_to_memory {
+                    make_headroom(&database, &self.limits);
+                }
                 let (saved, took) = timed(|| database.save());
                 saved?;
                 self.counts.lock().saves.add_wait(Some(took));
