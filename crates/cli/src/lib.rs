@@ -13,6 +13,7 @@ mod proposal;
 mod proxy;
 mod serve;
 mod sites;
+mod size;
 mod sql;
 mod status;
 pub mod verify;
@@ -62,6 +63,8 @@ enum Command {
     Verify(verify::Args),
     /// Show what each server says of itself
     Status(status::Args),
+    /// Work out the disks, memory and quotas for expected rows and rates
+    Size(size::Args),
     /// Found a network, or run one on this machine
     Cluster(cluster::Args),
     /// Run one server
@@ -107,6 +110,7 @@ pub fn main() -> ExitCode {
         Command::Import(args) => troth_import::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Status(args) => status::run(args),
+        Command::Size(args) => size::run(args),
         Command::Cluster(args) => cluster::run(args, None),
         Command::Serve(args) => serve::run(args),
         Command::Backup(args) => backup::run(args),

@@ -37,7 +37,7 @@ pub use capacity::{CAPACITY_DAYS, capacity_needed, most_memory_for};
 pub use epochs::Transition;
 pub use harmless::is_harmless;
 pub use junk::InVain;
-pub use quota::GRACE_BLOCKS;
+pub use quota::{GRACE_BLOCKS, of_row as quota_of_row};
 pub use rehearsal::Rehearsal;
 pub use work::Allowance;
 

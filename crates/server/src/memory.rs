@@ -75,7 +75,7 @@ pub(crate) fn fit_folder(dir: &Path, limits: Limits, servers: usize, roster: &Ro
         tracing::warn!(
             "a server among {validators} validators needs at least {} MB of memory, and this one has only enough for \
              {covered}. Faulty validators could make it run out, so raise its limit",
-            (DIVIDED_BYTES_MIN + reserve_bytes(validators)) / 1_000_000
+            least_memory_bytes(validators) / 1_000_000
         );
     }
     fit_to_memory(limits, servers, covered)
@@ -85,7 +85,7 @@ pub(crate) fn fit_folder(dir: &Path, limits: Limits, servers: usize, roster: &Ro
 pub fn fit_to_memory(limits: Limits, servers: usize, validators: usize) -> Result<Limits, Error> {
     let reserve_bytes = reserve_bytes(validators);
     let all_bytes = match Allowed::find() {
-        Some(allowed) => allowed.for_one_of(servers, DIVIDED_BYTES_MIN + reserve_bytes)?,
+        Some(allowed) => allowed.for_one_of(servers, least_memory_bytes(validators))?,
         None => limits.memory_bytes + reserve_bytes,
     };
     let memory_bytes = all_bytes - reserve_bytes;
@@ -100,6 +100,11 @@ pub fn fit_to_memory(limits: Limits, servers: usize, validators: usize) -> Resul
     let lent_bytes = lent_bytes(memory_bytes);
     let process_bytes = Some(all_bytes - (reserve_bytes + HEADROOM_BYTES_MIN).max(all_bytes / SLACK_PARTS));
     Ok(Limits { process_bytes, lent_bytes, ..divide(limits, memory_bytes, cores(memory_bytes, servers), validators) })
+}
+
+/// The least memory with which a server starts among so many `validators`.
+pub fn least_memory_bytes(validators: usize) -> u64 {
+    DIVIDED_BYTES_MIN + reserve_bytes(validators)
 }
 
 /// These do not shrink with the server: every legal block must be executed, and each queue must have room for one.
@@ -236,7 +241,7 @@ impl Allowed {
 
     /// The most of these `validators` whose reserve fits, or all if not even one's does.
     fn validators_covered(&self, validators: usize) -> usize {
-        let fits = |&covered: &usize| self.for_one_of(1, DIVIDED_BYTES_MIN + reserve_bytes(covered)).is_ok();
+        let fits = |&covered: &usize| self.for_one_of(1, least_memory_bytes(covered)).is_ok();
         (1..=validators).rev().find(fits).unwrap_or(validators)
     }
 
@@ -285,11 +290,6 @@ mod tests {
         }
     }
 
-    /// The least memory that a server accepts.
-    fn least_bytes(validators: usize) -> u64 {
-        DIVIDED_BYTES_MIN + reserve_bytes(validators)
-    }
-
     /// Every share is full, and the slack is left to the allocator. docs/storage.md explains each term.
     fn worst_case_bytes(memory: u64, validators: usize) -> u64 {
         const WORST_BLOCK_BYTES: u64 = 210_000_000;
@@ -327,7 +327,7 @@ mod tests {
     fn the_worst_case_fits_in_the_least_server_while_it_lags() {
         let kept_bytes =
             (2 * troth_node::consensus::UNACKNOWLEDGED_BLOCKS_MAX.get() * Limits::default().block_bytes) as u64;
-        let (all, memory) = (worst_case_bytes(least_bytes(12), 12) + kept_bytes, least_bytes(12));
+        let (all, memory) = (worst_case_bytes(least_memory_bytes(12), 12) + kept_bytes, least_memory_bytes(12));
         assert!(all <= memory, "the blocks that the log has yet to deliver do not fit: {all} of {memory}");
     }
 
@@ -340,13 +340,13 @@ mod tests {
 
     #[test]
     fn the_worst_block_and_three_faulty_validators_fit_in_the_least_server() {
-        assert_the_worst_case_fits(least_bytes(12), 12);
+        assert_the_worst_case_fits(least_memory_bytes(12), 12);
     }
 
     #[test]
     fn the_worst_case_fits_in_any_server_that_starts_whatever_the_size_of_its_network() {
         for validators in [1, 2, 4, 7, 12, 13, 40, 100] {
-            for memory in (least_bytes(validators)..16 << 30).step_by(7_000_000) {
+            for memory in (least_memory_bytes(validators)..16 << 30).step_by(7_000_000) {
                 assert_the_worst_case_fits(memory, validators);
             }
         }
@@ -430,7 +430,10 @@ mod tests {
                 is_group_shared,
                 ..Allowed::default()
             };
-            allowed.for_one_of(4, least_bytes(4)).map(|bytes| bytes / 1_000_000).map_err(|error| error.to_string())
+            allowed
+                .for_one_of(4, least_memory_bytes(4))
+                .map(|bytes| bytes / 1_000_000)
+                .map_err(|error| error.to_string())
         };
         assert_eq!(megabytes(64_000, 2000, false), Ok(2000));
         assert_eq!(megabytes(64_000, 4800, true), Ok(1200));
@@ -442,10 +445,10 @@ mod tests {
             is_group_shared: true,
             ..Allowed::default()
         };
-        assert_eq!(laptop.for_one_of(12, least_bytes(12)).ok(), Some(least_bytes(12)));
+        assert_eq!(laptop.for_one_of(12, least_memory_bytes(12)).ok(), Some(least_memory_bytes(12)));
         let message = "a server needs at least 1112 MB of memory, and this one has 1111 MB; raise its limit";
         assert_eq!(megabytes(64_000, 1111, false), Err(message.into()));
-        assert_eq!([1, 4, 12].map(|validators| least_bytes(validators) / 1_000_000), [1091, 1112, 1368]);
+        assert_eq!([1, 4, 12].map(|validators| least_memory_bytes(validators) / 1_000_000), [1091, 1112, 1368]);
     }
 
     #[test]

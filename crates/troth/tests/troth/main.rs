@@ -103,6 +103,7 @@ mod second_histories;
 mod segment_repair;
 mod shell;
 mod sites;
+mod size;
 #[cfg(target_os = "linux")]
 mod slow_link;
 mod snapshot_catch_up;
