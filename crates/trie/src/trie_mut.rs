@@ -15,7 +15,9 @@ const BYTES_PER_CHANGE: usize = 2048;
 const BYTES_PER_REHASHED_WEIGHT: usize = 96;
 /// A draft asks the disk itself for so many reads that nobody has taken, as in the middle of a large transaction.
 const WANTED_READS_MAX: usize = 256;
-const FOUND_ROWS_MAX: usize = 448;
+/// What the rows that were looked up may take, with their keys and about 64 bytes for each.
+const FOUND_BYTES_MAX: usize = 192 << 10;
+const BYTES_PER_FOUND_ROW: usize = 64;
 const FOUND_ROW_BYTES_MAX: usize = 256;
 
 /// A trie that is being changed. Changes wait until the trie is scanned or finished. After an error, drop it.
@@ -25,6 +27,7 @@ pub struct TrieMut<'a> {
     waiting: Waiting,
     /// Short rows of `root` that were looked up. Most of a block's foreign keys lead to a few rows.
     found: HashMap<Box<[u8]>, Arc<[u8]>>,
+    found_bytes: usize,
     forecast: Forecast,
     new_bytes: usize,
 }
@@ -36,6 +39,7 @@ impl<'a> TrieMut<'a> {
             root: root.clone(),
             waiting: Waiting::default(),
             found: HashMap::default(),
+            found_bytes: 0,
             forecast: Forecast::default(),
             new_bytes: 0,
         }
@@ -114,8 +118,12 @@ impl<'a> TrieMut<'a> {
             return Ok(Some(row.clone()));
         }
         let row = self.root.find_with(self.access, key, &mut self.forecast.kept_combs)?;
-        let is_kept = |row: &Arc<[u8]>| row.len() <= FOUND_ROW_BYTES_MAX && self.found.len() < FOUND_ROWS_MAX;
-        self.found.extend(row.clone().filter(is_kept).map(|row| (key.into(), row)));
+        if let Some(row) =
+            row.as_ref().filter(|row| row.len() <= FOUND_ROW_BYTES_MAX && self.found_bytes < FOUND_BYTES_MAX)
+        {
+            self.found_bytes += key.len() + row.len() + BYTES_PER_FOUND_ROW;
+            self.found.insert(key.into(), row.clone());
+        }
         Ok(row)
     }
 
@@ -137,7 +145,7 @@ impl<'a> TrieMut<'a> {
         let changes = self.waiting.take();
         if !changes.is_empty() {
             self.root = Root(merge(self.access, self.root.0.as_ref(), &changes)?);
-            self.found = HashMap::default();
+            (self.found, self.found_bytes) = (HashMap::default(), 0);
             self.forecast = Forecast::default();
         }
         Ok(())
