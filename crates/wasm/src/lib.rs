@@ -22,6 +22,11 @@ use troth_model::Hash;
 use values::{Thrown, invalid};
 use wasm_bindgen::prelude::*;
 
+/// It is smaller than the standard library's allocator.
+#[cfg(target_family = "wasm")]
+#[global_allocator]
+static ALLOCATOR: talc::wasm::WasmDynamicTalc = talc::wasm::new_wasm_dynamic_allocator();
+
 #[wasm_bindgen]
 #[derive(Clone)]
 pub struct Core {

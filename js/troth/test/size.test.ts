@@ -2,7 +2,7 @@ import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { brotliCompressSync, gzipSync } from "node:zlib";
 import { build } from "vite";
-import { beforeAll, describe, expect, test } from "vitest";
+import { beforeAll, expect, test } from "vitest";
 import { knownIssue } from "./known-issue.js";
 
 const input = fileURLToPath(new URL("../dist/browser.js", import.meta.url));
@@ -36,13 +36,11 @@ beforeAll(() => {
 
 // js/app/test/download.test.ts shows that a donor needs nothing more. crates/wasm/README.md says how to defer code.
 // The rules of the time zones take 32 KB of the rest, and the check of a transaction's writes 16 KB.
-describe.each([
-  { part: "first" as const, target: 250_000, ceiling: 260_000 },
-  { part: "rest" as const, target: 420_000, ceiling: 450_000 },
-])("$part", ({ part, target, ceiling }) => {
-  test(`is at most ${ceiling} bytes in Brotli`, () => expect(sizes[part]).toBeLessThanOrEqual(ceiling));
-  // docs/known-issues.md lists this under G86.
-  test.fails(`meets its target of ${target} bytes`, () => expect(sizes[part]).toBeLessThanOrEqual(target));
+test("the first download is at most 250,000 bytes in Brotli", () => expect(sizes.first).toBeLessThanOrEqual(250_000));
+test("the rest is at most 450,000 bytes in Brotli", () => expect(sizes.rest).toBeLessThanOrEqual(450_000));
+
+knownIssue("G86", "the rest meets its target of 420,000 bytes", async () => {
+  expect(sizes.rest, "G86").toBeLessThanOrEqual(420_000);
 });
 
 knownIssue("G86", "both downloads together are at most 285,000 bytes, as in the first release", async () => {

@@ -13,6 +13,9 @@ use wasmparser::{
     SymbolInfo,
 };
 
+const UNREACHABLE: u8 = 0x00;
+const CALL: u8 = 0x10;
+
 /// What a pointer leads to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Target {
@@ -40,7 +43,8 @@ type Segment = (Range<usize>, usize);
 
 impl Constants {
     /// `linked` must have been linked with `--emit-relocs`, and `parsed` must have been read from it.
-    pub fn read(linked: &[u8], parsed: &walrus::Module) -> Result<Self, Box<dyn Error>> {
+    /// The code at the places `removed` points to nothing any more.
+    pub fn read(linked: &[u8], parsed: &walrus::Module, removed: &[Range<usize>]) -> Result<Self, Box<dyn Error>> {
         let (mut constants, mut segments) = (Self::default(), Vec::<Segment>::new());
         let (mut code_start, mut data_start) = (0, 0);
         for payload in Parser::new(0).parse_all(linked) {
@@ -73,6 +77,13 @@ impl Constants {
                 },
                 _ => {}
             }
+        }
+        // A wrong place would leave out a constant that is still read.
+        if removed.iter().any(|range| !matches!(linked[range.end], CALL | UNREACHABLE)) {
+            return Err("walrus no longer gives an instruction's place in the file".into());
+        }
+        for place in removed.iter().cloned().flatten() {
+            constants.in_code.remove(&place);
         }
         for (id, function) in parsed.funcs.iter_local() {
             let Some((name, bytes)) = parsed.funcs.get(id).name.clone().zip(function.original_range.clone()) else {

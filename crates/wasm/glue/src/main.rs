@@ -6,6 +6,7 @@ mod constants;
 mod copies;
 mod deferred;
 mod split;
+mod traps;
 
 use constants::Constants;
 use deferred::Deferred;
@@ -25,7 +26,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     glue.input_path(module).out_name("core").web(true)?.typescript(true).omit_default_module_path(true);
     let mut output = glue.remove_producers_section(true).generate_output()?;
     let whole = output.wasm_mut();
-    let constants = Constants::read(&fs::read(module)?, whole)?;
+    let removed = traps::replace_panics(whole);
+    let constants = Constants::read(&fs::read(module)?, whole, &removed)?;
     for section in ["linking", "reloc.CODE", "reloc.DATA"] {
         whole.customs.remove_raw(section);
     }

@@ -2,7 +2,8 @@
 //!
 //! The rest has code, and the constants that only that code leads to. It imports the first part's memory, globals and tables, so the two are one program with one
 //! state. Where the first part calls a function of the rest, it has a stub that loads the rest if need be and then calls
-//! through a table of *links*. The rest imports the first part's functions from that table too.
+//! through a table of *links*. The rest imports the first part's functions from that table too. It also fills in those function pointers
+//! that only its own code can get hold of.
 //!
 //! So any split runs just as the whole module does, and the choice of what to defer affects only sizes and waits.
 
@@ -21,6 +22,8 @@ use crate::deferred::{Deferred, plain};
 
 /// Functions by their positions, which are the same in every parse of one module.
 type Functions = BTreeSet<usize>;
+/// The functions that pointers can name, by their places in the table.
+type Slots = BTreeMap<u32, usize>;
 
 pub struct Split {
     pub first: Module,
@@ -37,21 +40,23 @@ pub fn split(whole: &[u8], deferred: &Deferred, constants: &Constants, script: &
     });
     let (mut first, mut rest) = (config.parse(whole)?, config.parse(whole)?);
     let (kept, entries, reached) = walk_to_deferred(&first, deferred, constants);
-    let borrowed = callees_among(&first, &entries, &kept);
+    let (early, late): (Slots, Slots) =
+        slots(&first).into_iter().partition(|(_, function)| kept.contains(function) || entries.contains(function));
+    let borrowed = callees_among(&first, &entries.iter().chain(late.values()).copied().collect(), &kept);
 
     // The name differs between builds, so that parts of two builds, as from a stale cache, fail to link.
     let mut build = DefaultHasher::new();
     (whole, &entries).hash(&mut build);
     let memory_name = format!("memory_{:x}", build.finish());
 
-    cut_first(&mut first, &entries, &borrowed, &memory_name, script)?;
-    cut_rest(&mut rest, &entries, &borrowed, &memory_name)?;
+    cut_first(&mut first, &early, &entries, &borrowed, &memory_name, script)?;
+    cut_rest(&mut rest, &late, &entries, &borrowed, &memory_name)?;
     move_constants(&mut first, &mut rest, &constants.unreached(&reached))?;
     Ok(Split { first, rest })
 }
 
 /// Returns the functions that can be reached without passing through a deferred one, those that need a stub, and what the
-/// former can have pointers to. A stub is for a deferred function at which the walk stops, or any other in the table.
+/// former can have pointers to. A stub is for a deferred function at which the walk stops.
 fn walk_to_deferred(
     module: &Module,
     deferred: &Deferred,
@@ -66,8 +71,8 @@ fn walk_to_deferred(
     }
     pending.extend(module.start.map(|id| (id, false)));
 
-    let table = in_tables(module);
-    let (mut kept, mut entries) = (Functions::new(), Functions::from_iter(table.values().map(FunctionId::index)));
+    let (table, all) = (slots(module), Vec::from_iter(module.funcs.iter().map(|function| function.id())));
+    let (mut kept, mut entries) = (Functions::new(), Functions::new());
     let (mut pointers, mut reached) = (Vec::new(), BTreeSet::new());
     loop {
         while let Some(target) = pointers.pop() {
@@ -75,7 +80,7 @@ fn walk_to_deferred(
                 _ if !reached.insert(target) => {}
                 Target::Symbol(symbol) => pointers.extend(constants.pointers_in(symbol)),
                 Target::Slot(slot) => {
-                    pending.extend(table.get(&slot).map(|&id| (id, deferred.is_mentioned_in(name(id)))))
+                    pending.extend(table.get(&slot).map(|&n| (all[n], deferred.is_mentioned_in(name(all[n])))))
                 }
             }
         }
@@ -106,7 +111,15 @@ fn callees_among(module: &Module, entries: &Functions, kept: &Functions) -> Func
 }
 
 /// The table of links holds the `entries`, which the rest fills in, and then the `borrowed` functions.
-fn cut_first(module: &mut Module, entries: &Functions, borrowed: &Functions, memory: &str, script: &str) -> Result<()> {
+fn cut_first(
+    module: &mut Module,
+    slots: &Slots,
+    entries: &Functions,
+    borrowed: &Functions,
+    memory: &str,
+    script: &str,
+) -> Result<()> {
+    set_slots(module, slots)?;
     module.exports.add(memory, module.get_memory_id()?);
     for id in Vec::from_iter(module.globals.iter().map(|global| global.id())) {
         module.exports.add(&format!("global_{}", id.index()), id);
@@ -116,7 +129,7 @@ fn cut_first(module: &mut Module, entries: &Functions, borrowed: &Functions, mem
     }
     let links = module.tables.add_local(false, (entries.len() + borrowed.len()) as u64, None, RefType::FUNCREF);
     module.exports.add("links", links);
-    fill(module, links, entries.len(), borrowed);
+    fill(module, links, entries.len(), ids(module, borrowed));
 
     let ensure_linked = add_ensure_linked(module, links, script);
     for (link, id) in ids(module, entries).into_iter().enumerate() {
@@ -150,10 +163,11 @@ fn add_ensure_linked(module: &mut Module, links: TableId, script: &str) -> Funct
 }
 
 /// It imports the first part's exports from `first`, and its functions from `links`, by their places in that table.
-fn cut_rest(module: &mut Module, entries: &Functions, borrowed: &Functions, memory: &str) -> Result<()> {
+fn cut_rest(module: &mut Module, slots: &Slots, entries: &Functions, borrowed: &Functions, memory: &str) -> Result<()> {
     // The first part has set up the memory and the tables, and doing that again would undo all that has happened since.
     module.start = None;
-    (module.exports, module.imports, module.data, module.elements) = Default::default();
+    (module.exports, module.imports, module.data) = Default::default();
+    set_slots(module, slots)?;
     let id = module.get_memory_id()?;
     module.memories.get_mut(id).data_segments.clear();
     module.memories.get_mut(id).import = Some(module.imports.add("first", memory, id));
@@ -162,7 +176,6 @@ fn cut_rest(module: &mut Module, entries: &Functions, borrowed: &Functions, memo
         module.globals.get_mut(id).kind = GlobalKind::Import(import);
     }
     for table in module.tables.iter_mut() {
-        table.elem_segments.clear();
         table.import = Some(module.imports.add("first", &format!("table_{}", table.id().index()), table.id()));
     }
 
@@ -172,16 +185,28 @@ fn cut_rest(module: &mut Module, entries: &Functions, borrowed: &Functions, memo
         function.kind = FunctionKind::Import(ImportedFunction { import, ty: function.ty() });
     }
     let (links, _) = module.add_import_table("first", "links", false, entries.len() as u64, None, RefType::FUNCREF);
-    fill(module, links, 0, entries);
+    fill(module, links, 0, ids(module, entries));
     walrus::passes::gc::run(module);
     Ok(())
 }
 
 /// Has `functions` put in `table`, from `start` on, when the module is instantiated.
-fn fill(module: &mut Module, table: TableId, start: usize, functions: &Functions) {
+fn fill(module: &mut Module, table: TableId, start: usize, functions: Vec<FunctionId>) {
     let kind = ElementKind::Active { table, offset: ConstExpr::Value(Value::I32(start as i32)) };
-    let segment = module.elements.add(kind, ElementItems::Functions(ids(module, functions)));
+    let segment = module.elements.add(kind, ElementItems::Functions(functions));
     module.tables.get_mut(table).elem_segments.insert(segment);
+}
+
+/// Has the module fill in only these `slots` of its table of function pointers.
+fn set_slots(module: &mut Module, slots: &Slots) -> Result<()> {
+    let all = Vec::from_iter(module.funcs.iter().map(|function| function.id()));
+    module.elements = Default::default();
+    module.tables.iter_mut().for_each(|table| table.elem_segments.clear());
+    let Some(table) = module.tables.main_function_table()? else { return Ok(()) };
+    for run in Vec::from_iter(slots).chunk_by(|(slot, _), (next, _)| *slot + 1 == **next) {
+        fill(module, table, *run[0].0 as usize, run.iter().map(|(_, function)| all[**function]).collect());
+    }
+    Ok(())
 }
 
 fn ids(module: &Module, functions: &Functions) -> Vec<FunctionId> {
@@ -226,16 +251,15 @@ fn drop_long_zeros(module: &mut Module, id: DataId, mut start: usize) -> Result<
     Ok(())
 }
 
-/// The functions that pointers can name, by their places in the table.
-fn in_tables(module: &Module) -> BTreeMap<u32, FunctionId> {
+fn slots(module: &Module) -> Slots {
     let mut found = BTreeMap::new();
     for segment in module.elements.iter() {
         let ElementKind::Active { offset: ConstExpr::Value(Value::I32(start)), .. } = segment.kind else { continue };
         match &segment.items {
-            ElementItems::Functions(ids) => found.extend((start as u32..).zip(ids.iter().copied())),
+            ElementItems::Functions(ids) => found.extend((start as u32..).zip(ids.iter().map(FunctionId::index))),
             ElementItems::Expressions(_, items) => {
                 found.extend((start as u32..).zip(items).filter_map(|(slot, item)| match item {
-                    ConstExpr::RefFunc(id) => Some((slot, *id)),
+                    ConstExpr::RefFunc(id) => Some((slot, id.index())),
                     _ => None,
                 }));
             }
