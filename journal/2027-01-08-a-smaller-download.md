@@ -53,4 +53,4 @@ With the settings applied to every crate, the whole download is 268,955 bytes, s
 ## Later: rules 4
 
 Named histories, publishers' attestations and views that are bound to ids took the first download from 252,626 to 259,535 bytes, and its ceiling from 254,000 to 260,000. The target of 250,000 stands.
-`wasm-opt` of Binaryen 134 was tried on the first part again. At best (`-O2 -ocimfs 0`) it saved 1,641 of 240,104 bytes (*measured*), so it stays out. Ordering the functions by likeness is the next thing to try.
+`wasm-opt` of Binaryen 134 was tried on the first part again. At best (`-O2 -ocimfs 0`) it saved 1,641 of 240,104 bytes (*measured*), so it stays out. Ordering the functions by likeness is the next thing to try. [A later entry](2027-01-10-a-phones-first-answer.md) meets the target.

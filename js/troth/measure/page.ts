@@ -4,13 +4,16 @@
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { chromium } from "playwright-core";
+import { type Browser, chromium } from "playwright-core";
 import { onTestFinished, test } from "vitest";
 import { findChromium } from "../../testing/chromium.js";
 import { servePackage } from "../../testing/site.js";
 import { freePorts, startTroth, troth } from "../../testing/troth.js";
 
 const [ROWS, SERVERS, SLOWED, QUERIES] = ["1000000", 12, 6, 100];
+const VISITS = 11;
+/** A new connection takes three round trips of 50 ms. */
+const [FIRST_CALL_MS, LATER_CALL_MS] = [150, 50];
 
 test("a page", async () => {
   const [dir, port] = [mkdtempSync(join(tmpdir(), "troth-js-")), await freePorts()];
@@ -23,16 +26,37 @@ test("a page", async () => {
   const site = await servePackage();
   onTestFinished(site.stop);
 
-  const browser = await chromium.launch({ executablePath: findChromium() });
-  onTestFinished(() => browser.close());
-  const network = readFileSync(join(dir, "net/network.json"), "utf8");
-  for (const storage of ["memoryStorage", "indexedDbStorage"] as const) {
+  // A publisher's word spares a visitor the calls to all other servers, and so does a list of one.
+  const file = JSON.parse(readFileSync(join(dir, "net/network.json"), "utf8"));
+  const network = JSON.stringify({ ...file, servers: file.servers.slice(0, 1) });
+  const launch = () => chromium.launch({ executablePath: findChromium() });
+  const slowed = async (browser: Browser) => {
     const page = await site.open(browser);
     await (await page.context().newCDPSession(page)).send("Emulation.setCPUThrottlingRate", { rate: SLOWED });
-    const took = await page.evaluate(ask, { network, storage, queries: QUERIES });
-    const [first, sorted] = [took[0], took.toSorted((a, b) => a - b)];
+    return page;
+  };
+  const report = (what: string, took: number[]) => {
+    const sorted = took.toSorted((a, b) => a - b);
     const [p50, p90, worst] = [0.5, 0.9, 1].map((share) => sorted[Math.ceil(share * took.length) - 1]?.toFixed(1));
-    console.log(`${storage}: first ${first?.toFixed(1)} ms, p50 ${p50}, p90 ${p90}, worst ${worst}`);
+    console.log(`${what}: p50 ${p50} ms, p90 ${p90}, worst ${worst}`);
+  };
+  const given = { network, callsMs: [FIRST_CALL_MS, LATER_CALL_MS] as const, queries: QUERIES };
+
+  const visits: number[][] = [];
+  while (visits.length < VISITS) {
+    const fresh = await launch();
+    visits.push(await (await slowed(fresh)).evaluate(ask, { ...given, storage: "memoryStorage" as const, queries: 5 }));
+    await fresh.close();
+  }
+  const [firsts, nexts] = [visits.flatMap((took) => took.slice(0, 1)), visits.flatMap((took) => took.slice(1))];
+  report("a visit's first page", firsts);
+  report("its next four", nexts);
+
+  const browser = await launch();
+  onTestFinished(() => browser.close());
+  for (const storage of ["memoryStorage", "indexedDbStorage"] as const) {
+    const page = await slowed(browser);
+    report(`${QUERIES} pages with ${storage}`, await page.evaluate(ask, { ...given, storage }));
     await page.close();
   }
 
@@ -46,9 +70,9 @@ test("a page", async () => {
     };
     const before = await cpuMs();
     await page.evaluate(ask, {
-      network,
+      ...given,
+      callsMs: [0, 0] as const,
       storage: where === "page" ? ("indexedDbStorage" as const) : undefined,
-      queries: QUERIES,
     });
     const [own, all] = (await cpuMs()).map((ms, n) => ((ms - (before[n] ?? 0)) / QUERIES).toFixed(2));
     console.log(
@@ -58,22 +82,33 @@ test("a page", async () => {
   }
 });
 
-/** Runs in the page. Gives each query's time from the SQL to its rows, less what `fetch` took to bring the reply. */
-async function ask(given: { network: string; storage?: "memoryStorage" | "indexedDbStorage"; queries: number }) {
+interface Visit {
+  network: string;
+  /** How long the first call takes, and each later one. */
+  callsMs: readonly [number, number];
+  storage?: "memoryStorage" | "indexedDbStorage";
+  queries: number;
+}
+
+/** Runs in the page. Gives each query's time from the SQL to its rows, less the link's. Work that outlasts a call counts. */
+async function ask(given: Visit) {
   const troth = (window as unknown as { troth: typeof import("../src/browser.js") }).troth;
   const { sql } = troth;
+  const took: number[] = [];
   let away = 0;
   const timed: typeof fetch = async (url, init) => {
-    const left = performance.now();
+    away = given.callsMs[took.length ? 1 : 0];
+    const due = performance.now() + away;
     const response = await fetch(url, init);
     const pieces = [new Uint8Array(await response.arrayBuffer())];
-    away = performance.now() - left;
+    await new Promise((wake) => setTimeout(wake, due - performance.now() - 8));
+    // A timer can be late, which would count against the phone.
+    while (performance.now() < due);
     const read = async () => ({ done: pieces.length === 0, value: pieces.pop() });
     const { status, headers } = response;
     return { status, headers, body: { getReader: () => ({ read }) } } as unknown as Response;
   };
   const phone = await troth.connect(given.network, given.storage && { storage: troth[given.storage](), fetch: timed });
-  const took = [];
   for (let height = 0n; took.length < given.queries; ) {
     // So that each comes under a new header, whose certificate has to be checked.
     await new Promise((wake) => setTimeout(wake, 400));

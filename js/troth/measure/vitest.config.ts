@@ -1,3 +1,5 @@
 import { defineConfig } from "vitest/config";
 
-export default defineConfig({ test: { include: ["measure/{page,new-clients}.ts"], testTimeout: 600_000 } });
+export default defineConfig({
+  test: { include: ["measure/{page,new-clients,record-sample}.ts"], testTimeout: 600_000 },
+});

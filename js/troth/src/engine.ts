@@ -84,10 +84,14 @@ export class LocalEngine {
   }
 
   /** It must be called first. Gives the network's id. */
-  async open(settings: Settings): Promise<string> {
+  open(settings: Settings): Promise<string> {
+    return this.openOn(Host, settings);
+  }
+
+  protected async openOn(Platform: typeof Host, settings: Settings): Promise<string> {
     const { file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, maxProofBytes, strict, learnsAddresses } = settings;
     const { Core, trapListeners } = this.#instance;
-    this.#host = new Host(servers, this.#storage, this.#fetch, trapListeners);
+    this.#host = new Platform(servers, this.#storage, this.#fetch, trapListeners);
     this.#core = new Core(
       file,
       this.#host,

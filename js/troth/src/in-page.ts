@@ -3,6 +3,7 @@
 import { LocalEngine } from "./engine.js";
 import type { Storage } from "./storage.js";
 import { failingOnTrap, loadGuarded, sharedInstance } from "./trap.js";
+import { warmingUp } from "./warm-up.js";
 
 export async function engineInPage(
   module: WebAssembly.Module,
@@ -12,5 +13,5 @@ export async function engineInPage(
 ) {
   const instance = await sharedInstance(() => loadGuarded(module, { now: () => rest, soon: async () => rest }));
   await instance.rest.load();
-  return failingOnTrap(instance, new LocalEngine(instance, storage, fetch));
+  return failingOnTrap(instance, new LocalEngine(instance, storage, warmingUp(instance, fetch)));
 }

@@ -5,6 +5,7 @@ import { type Engine, LocalEngine } from "./engine.js";
 import { indexedDbStorage } from "./indexed-db.js";
 import { type Reply, stopwatch, type ToWorker } from "./messages.js";
 import { type Instance, loadGuarded } from "./trap.js";
+import { warmingUp } from "./warm-up.js";
 
 const storage = indexedDbStorage();
 const engines = new Map<number, Engine>();
@@ -28,7 +29,7 @@ addEventListener("message", ({ data }: MessageEvent<ToWorker>) => {
 
 async function serve({ call, engine: id, method, args }: Extract<ToWorker, { call: number }>) {
   const elapsed = stopwatch();
-  const engine = engines.get(id) ?? new LocalEngine(instance, storage);
+  const engine = engines.get(id) ?? new LocalEngine(instance, storage, warmingUp(instance));
   engines.set(id, engine);
   const cancelled = new Promise<void>((resolve) => cancellers.set(call, resolve));
   const work: Promise<unknown> = Reflect.apply(engine[method], engine, [...args, cancelled]);
