@@ -24,6 +24,10 @@ impl<'a> Binder<'a> {
         match (!has_query).then(|| self.write_for_validators(written, catalogue)) {
             Some(Ok(command)) => return Ok(command),
             Some(Err(mistake)) if !needs_query(&mistake) => return Err(mistake),
+            // The network may have newer rules by now, under which `now()` is the date of the write's own block.
+            Some(Err(mistake)) if mistake.kind() == ErrorKind::UnknownFunction && !self.rules.has_generated_values => {
+                return Err(mistake);
+            }
             _ => self.unbound.into_iter().zip(declared).for_each(|(unbound, declared)| unbound.reset_to(&declared)),
         }
         match written {
