@@ -39,6 +39,7 @@ pub struct Status {
     lacks_quorum: AtomicBool,
     link_is_full: AtomicBool,
     had_overload: AtomicBool,
+    has_spare_core: AtomicBool,
     /// By validator, whether this one has a link to it. A mirror has none.
     links: Mutex<Vec<bool>>,
 }
@@ -149,6 +150,15 @@ impl Status {
     /// The server is refusing new clients, so its time readings should take as little as they can.
     pub fn note_overload(&self) {
         self.had_overload.store(true, Ordering::Relaxed);
+    }
+
+    pub fn note_spare_core(&self, has_spare_core: bool) {
+        self.has_spare_core.store(has_spare_core, Ordering::Relaxed);
+    }
+
+    /// Whether the process has lately left about a core unused, so that it can afford smaller batches.
+    pub fn has_spare_core(&self) -> bool {
+        self.has_spare_core.load(Ordering::Relaxed)
     }
 
     /// The validators from which this one has heard nothing directly for two seconds.

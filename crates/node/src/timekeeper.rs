@@ -38,6 +38,8 @@ use round::{CAPPED_AGE_MS, Chain, Round};
 const BEAT: Duration = Duration::from_millis(10);
 /// The pause of a busy server with near peers, whose clients have no long round trip to wait for as well.
 const LONG_BEAT: Duration = Duration::from_millis(20);
+/// The pause of a busy server that has a core to spare.
+const SHORT_BEAT: Duration = Duration::from_millis(5);
 /// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
 /// that came just after another would wait a whole beat on a server with nothing to do.
 const SPARE_BATCHES_MAX: u32 = 8;
@@ -196,9 +198,20 @@ impl Timekeeper {
             if !pause.is_terminated() {
                 spare_batches -= 1;
             } else if !self.rounds.is_empty() {
-                beat = if is_busy && self.peers.are_enough_near() { LONG_BEAT } else { BEAT };
+                beat = if is_busy { self.busy_beat() } else { BEAT };
                 pause.set(clock.sleep(beat).fuse());
             }
+        }
+    }
+
+    /// Smaller batches take more packets too, so a link that has lately been full rules them out.
+    fn busy_beat(&self) -> Duration {
+        if self.status.has_spare_core() && self.spacing_left.is_zero() && !self.status.link_is_full() {
+            SHORT_BEAT
+        } else if self.peers.are_enough_near() {
+            LONG_BEAT
+        } else {
+            BEAT
         }
     }
 

@@ -43,7 +43,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     host::{
-        sockets,
+        sockets, spare_core,
         usage::{Meter, Usage},
     },
     membership::roster::Roster,
@@ -210,6 +210,8 @@ pub fn serve(listener: Listener, threads: Handles, meter: Meter, endpoints: Endp
         .with_throttle(StartThrottle::new(is_catching_up))
         .with_link_throttle(link_throttle)
         .on_pause(move || status.note_overload());
+    let status = service.status.clone();
+    threads.io_threads[0].spawn(spare_core::watch(move |has_one| status.note_spare_core(has_one)));
     let sockets = if endpoints.validator.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let api = Api::new(endpoints, &threads, sockets, meter, acceptor);
     let (table, validators) = (api.table.clone(), api.validators.clone());
@@ -226,7 +228,7 @@ fn handler(api: Arc<Api>) -> Handler {
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
         .with_state(api.clone());
-    let attestations = Attestations::new(api.roster.clone());
+    let attestations = Attestations::new(api.roster.clone(), api.service.status.clone());
     Arc::new(move |request| {
         let attestation = attestations.begin(request.target.query());
         let is_cross_check = request.target.path() == "/v1/epochs";

@@ -8,4 +8,5 @@ pub mod file_headers;
 pub mod low_disk;
 pub mod page_cache;
 pub mod sockets;
+pub mod spare_core;
 pub mod usage;

@@ -16,11 +16,14 @@ use tokio::{
 };
 use troth_client::{Call, Servers};
 use troth_model::{Attestation, Hash, Network, Nonce, PublicKey, Publisher, ServerAddress, Signature};
+use troth_node::Status;
 
 use crate::{membership::roster::Roster, transport::routing::Response};
 
 /// The pause after each batch, which bounds the calls that a publisher gets from one server.
 const BEAT: Duration = Duration::from_millis(5);
+/// The pause of a server that has no core to spare. Its time readings wait as long, and a reply needs both.
+const LONG_BEAT: Duration = Duration::from_millis(20);
 const BATCH_MAX: usize = 4096;
 /// A publisher that gives no true signature in this time counts as silent. No reply waits for it until it has given one.
 const WAIT_MAX: Duration = Duration::from_millis(500);
@@ -32,6 +35,7 @@ const RELOAD_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Attestations {
     roster: Roster,
+    status: Arc<Status>,
     /// The task behind it starts with the first wish.
     wishes: OnceLock<mpsc::Sender<Wish>>,
 }
@@ -49,8 +53,8 @@ struct Link {
 }
 
 impl Attestations {
-    pub fn new(roster: Roster) -> Self {
-        Self { roster, wishes: OnceLock::new() }
+    pub fn new(roster: Roster, status: Arc<Status>) -> Self {
+        Self { roster, status, wishes: OnceLock::new() }
     }
 
     /// Begins to fetch the attestation that a request with this `query` string asks for, if it asks for one.
@@ -59,7 +63,7 @@ impl Attestations {
         let nonce = Nonce(hex::FromHex::from_hex(value).ok()?);
         let wishes = self.wishes.get_or_init(|| {
             let (sender, receiver) = mpsc::channel(BATCH_MAX);
-            tokio::spawn(relay(self.roster.clone(), receiver));
+            tokio::spawn(relay(self.roster.clone(), self.status.clone(), receiver));
             sender
         });
         let (attestation, receiver) = oneshot::channel();
@@ -81,7 +85,7 @@ pub async fn attach(mut response: Response, attestation: oneshot::Receiver<Attes
     response
 }
 
-async fn relay(roster: Roster, mut wishes: mpsc::Receiver<Wish>) {
+async fn relay(roster: Roster, status: Arc<Status>, mut wishes: mpsc::Receiver<Wish>) {
     let mut links = Vec::new();
     let mut reload_at = Instant::now();
     let mut batch = Vec::new();
@@ -91,7 +95,7 @@ async fn relay(roster: Roster, mut wishes: mpsc::Receiver<Wish>) {
             reload_at = Instant::now() + RELOAD_EVERY;
         }
         tokio::spawn(grant(std::mem::take(&mut batch), links.clone(), roster.trust().epoch_start()));
-        sleep(BEAT).await;
+        sleep(if status.has_spare_core() { BEAT } else { LONG_BEAT }).await;
     }
 }
 
