@@ -27,6 +27,9 @@ const NEW_ROUND_TRIPS: u32 = 3;
 /// A connection is taken to be open for this long after its last reply.
 const OPEN_FOR: Duration = Duration::from_secs(60);
 
+/// A publisher's hint counts for at most this long, however far off its file's date is.
+const HINT_LIFE_MAX: Duration = Duration::from_secs(300);
+
 /// All times are by the monotonic clock.
 #[derive(Debug)]
 pub(crate) struct ServerSelector {
@@ -41,6 +44,8 @@ pub(crate) struct ServerSelector {
     /// See [`Self::doubt_favourite`].
     has_doubt: bool,
     no_doubt_until: Duration,
+    /// See [`Self::is_calm`].
+    calm_until: Duration,
     random: fastrand::Rng,
 }
 
@@ -56,6 +61,8 @@ struct Standing {
     /// An earlier run ended while it was asking this server, whose reply may be what hung that run. The server comes
     /// after all others that are not avoided. It is not avoided itself, since another process may merely be at work.
     suspected_until: Duration,
+    /// A publisher has found it unresponsive, which ranks it with the suspected. Unlike that, it is not stored.
+    hinted_until: Duration,
     /// It has not been asked since another server was preferred, so its answers are to earlier calls.
     is_passed_over: bool,
 }
@@ -70,6 +77,7 @@ impl ServerSelector {
             budget: HedgeBudget::default(),
             has_doubt: false,
             no_doubt_until: Duration::ZERO,
+            calm_until: Duration::ZERO,
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -85,7 +93,7 @@ impl ServerSelector {
             Some((
                 place(server)?,
                 standing.avoided_until.max(now),
-                standing.suspected_until > now,
+                standing.suspected_until.max(standing.hinted_until) > now,
                 self.favourite != Some(server),
                 standing.avoided_until,
                 self.random.u32(..),
@@ -104,6 +112,30 @@ impl ServerSelector {
         least.max(self.pace.unwrap_or_default() * (round_trips + 1))
     }
 
+    pub fn favourite(&self) -> Option<usize> {
+        self.favourite
+    }
+
+    pub fn has_favourite_answered_within(&self, time: Duration, now: Duration) -> bool {
+        self.favourite.is_some_and(|server| self.is_open(server, now + OPEN_FOR.saturating_sub(time)))
+    }
+
+    /// Takes in [`troth_model::Checked::unresponsive`] for so much `time`, in place of any earlier hint.
+    pub fn hint(&mut self, unresponsive: Option<&[u16]>, time: Duration, now: Duration) {
+        let unresponsive = unresponsive.filter(|servers| servers.len() <= self.faults);
+        self.calm_until = unresponsive.map_or(Duration::ZERO, |_| now + time.min(HINT_LIFE_MAX));
+        for (server, standing) in (0..).zip(&mut self.standings) {
+            let is_named = unresponsive.is_some_and(|servers| servers.contains(&server));
+            standing.hinted_until = if is_named { self.calm_until } else { Duration::ZERO };
+        }
+    }
+
+    /// Whether a publisher has just seen a quorum answer promptly, and this client has seen no overload since. A late reply
+    /// is then the fault of its server, and further calls harm nobody.
+    pub fn is_calm(&self, now: Duration) -> bool {
+        now < self.calm_until && !self.is_troubled(now)
+    }
+
     pub fn is_connected(&self, now: Duration) -> bool {
         (0..self.servers()).any(|server| self.is_open(server, now))
     }
@@ -119,7 +151,11 @@ impl ServerSelector {
     }
 
     pub fn may_hedge(&self, now: Duration) -> bool {
-        self.budget.has_hedge(now) && !self.is_overloaded(now) && !self.is_widespread(Cause::Chain, now)
+        self.budget.has_hedge(now) && !self.is_troubled(now)
+    }
+
+    fn is_troubled(&self, now: Duration) -> bool {
+        self.is_overloaded(now) || self.is_widespread(Cause::Chain, now)
     }
 
     /// Returns `pause`, give or take a quarter, so that clients that were refused together do not come back together.

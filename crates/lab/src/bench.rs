@@ -10,6 +10,7 @@ mod alone;
 mod company;
 mod figures;
 mod flood;
+mod hints;
 mod histogram;
 mod hot;
 mod impatient;
@@ -52,6 +53,7 @@ use crate::{
     openhand::{Keys, OpenhandError, history},
 };
 use company::Company;
+use hints::Hints;
 use load::Crowd;
 use pacer::Pacer;
 use phones::{PhoneSetup, Phones};
@@ -250,12 +252,14 @@ fn run(
     let liars = runtime.block_on(Liars::start(network, liars, bad_from, None))?;
     let mut network = liars.network().clone();
     network.publishers.retain(|_| load.setting.visits.is_none_or(|visits| !visits.surveys));
+    // An installed client has an old file, and a browser gets the newest with its page.
+    network.checked = None;
     let network = &network;
 
     let servers = Servers::new(network)?;
     let company = runtime.block_on(Company::prepare(load, network, &servers, &keys))?;
     let phone_setup = (*phones > 0).then(|| PhoneSetup::new(network, &load.setting)).transpose()?;
-    let crowd = Crowd::new(ledger.clone(), load.clone(), &servers, keys);
+    let crowd = Crowd::new(ledger.clone(), load.clone(), &servers, keys, Hints::follow(network, &runtime));
     let (start, seed, machine) = (load.setting.start()?, ledger.seed(), (*machine, load.setting.machines()));
     let pacer = &Pacer { start, length, seed, machine, runtime: runtime.handle(), interrupt };
     let throttled = Phones { binary, ledger: &ledger, load, writes: &crowd.writes, pacer };

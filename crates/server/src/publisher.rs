@@ -4,13 +4,14 @@
 //! It signs only while that lasts. `docs/guarantees.md` says whom this stops, and `docs/deploying.md` how to run one.
 
 mod check;
+mod health;
 
 use axum::{
     Router,
     body::Bytes,
     extract::{DefaultBodyLimit, State},
     http::StatusCode,
-    routing::post,
+    routing::{get, post},
     serve::ListenerExt,
 };
 use parking_lot::Mutex;
@@ -24,13 +25,15 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use troth_model::{Attestation, Hash, Network, SecretKey};
+use tokio::time::{Instant, sleep, sleep_until};
+use troth_model::{Attestation, Checked, Hash, Network, SecretKey};
 
 use crate::{
     Error,
     folder::{cannot, network_text, parse},
 };
 use check::{Checker, Lease};
+use health::Health;
 
 /// The pause between checks is a third of the lease, within these bounds.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -40,6 +43,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 pub struct Publisher {
     file: PathBuf,
     checker: Checker,
+    health: Option<Health>,
     signer: Arc<Signer>,
     listener: Option<TcpListener>,
 }
@@ -69,16 +73,20 @@ impl Publisher {
         Ok(Self {
             file: file.into(),
             checker: Checker::resuming(&network, is_vouched)?,
+            health: None,
             signer: Signer { key, ..Signer::default() }.into(),
             listener: address.map(bind).transpose()?,
         })
     }
 
-    /// Runs until it is dropped. `report` is given the result of each check, which is the file that was written.
+    /// Runs until it is dropped. `report` is given the result of each check, and each file that is written between checks.
     pub async fn run(mut self, mut report: impl FnMut(Result<&Network, Error>)) -> Result<Infallible, Error> {
         let listener = self.listener.take().map(tokio::net::TcpListener::from_std).transpose();
         let listener = listener.map_err(|cause| Error::Failed(format!("cannot listen: {cause}")))?;
         let routes = Router::new().route(Attestation::PUBLISHER_PATH, post(attest));
+        let file = self.file.clone();
+        let serve_file = async move || fs::read(&file).map_err(|_| StatusCode::SERVICE_UNAVAILABLE);
+        let routes = routes.route(troth_model::Publisher::FILE_PATH, get(serve_file));
         let routes = routes.layer(DefaultBodyLimit::max(size_of::<Hash>())).with_state(self.signer.clone());
         let serve = async {
             if let Some(listener) = listener {
@@ -88,17 +96,30 @@ impl Publisher {
         };
         let check = async {
             loop {
-                let pause = match self.publish().await {
+                let check_at = match self.publish().await {
                     Ok((network, pause)) => {
                         report(Ok(&network));
-                        pause
+                        Instant::now() + pause
                     }
                     Err(error) => {
                         report(Err(error));
-                        PAUSE_AFTER_FAILURE
+                        // Its last hint must not go on saying that all is well. The check has reported why it may fail too.
+                        if self.health.is_some() {
+                            drop(self.publish_hint().await);
+                        }
+                        sleep(PAUSE_AFTER_FAILURE).await;
+                        continue;
                     }
                 };
-                tokio::time::sleep(pause).await;
+                let mut hint_at = Instant::now();
+                while hint_at < check_at {
+                    match self.publish_hint().await {
+                        Ok(network) => network.iter().for_each(|network| report(Ok(network))),
+                        Err(error) => report(Err(error)),
+                    }
+                    hint_at = Instant::now().max(hint_at + health::INTERVAL);
+                    sleep_until(hint_at.min(check_at)).await;
+                }
             }
         };
         tokio::select! {
@@ -110,7 +131,12 @@ impl Publisher {
     /// The file is read each time, since its operator may have added a mirror or a publisher.
     async fn publish(&mut self) -> Result<(Network, Duration), Error> {
         let before = read(&self.file)?;
-        let (network, lease) = self.checker.check(&before).await?;
+        let (mut network, lease) = self.checker.check(&before).await?;
+        if let Some((new, old)) = network.checked.as_mut().zip(before.checked.as_ref())
+            && network.servers == before.servers
+        {
+            new.unresponsive.clone_from(&old.unresponsive);
+        }
         *self.signer.lease.lock() = lease;
         if read(&self.file)? == before {
             replace(&self.file, &network)?;
@@ -118,11 +144,27 @@ impl Publisher {
         Ok((network, lease.map_or(PAUSE_MAX, |(_, lease)| (lease.left() / 3).clamp(PAUSE_MIN, PAUSE_MAX))))
     }
 
+    /// Brings the file's hint up to date. Returns the file if that has changed it.
+    async fn publish_hint(&mut self) -> Result<Option<Network>, Error> {
+        let before = read(&self.file)?;
+        let Some(checked) = before.checked.clone() else { return Ok(None) };
+        let health = match self.health.take().filter(|health| health.is_of(&before)) {
+            Some(health) => health,
+            None => Health::new(&before)?,
+        };
+        let unresponsive = self.health.insert(health).unresponsive().await;
+        if unresponsive == checked.unresponsive || read(&self.file)? != before {
+            return Ok(None);
+        }
+        let network = Network { checked: Some(Checked { unresponsive, ..checked }), ..before };
+        replace(&self.file, &network).map(|()| Some(network))
+    }
+
     /// Gives the date of `published` to another `network.json`, if that has the same epochs. It changes nothing else there.
     pub fn copy_date(published: &Network, to: &Path) -> Result<(), Error> {
         let network = read(to)?;
         let is_same = (network.id, &network.epochs) == (published.id, &published.epochs);
-        let checked = published.checked.filter(|_| is_same);
+        let checked = published.checked.clone().filter(|_| is_same);
         if checked == network.checked { Ok(()) } else { replace(to, &Network { checked, ..network }) }
     }
 }

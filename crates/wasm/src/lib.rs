@@ -98,6 +98,17 @@ impl Core {
         self.light_client.vouch_for_committee(Duration::from_millis(ms.into()));
     }
 
+    /// `unresponsive` has two bytes for each position, the lower first.
+    pub fn hint(&self, unresponsive: Option<Vec<u8>>, until_ms: f64) {
+        let positions = |bytes: Vec<u8>| bytes.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
+        let until = troth_model::Timestamp(until_ms as u64);
+        self.light_client.take_hint(&troth_model::Checked {
+            at: until,
+            until,
+            unresponsive: unresponsive.map(positions),
+        });
+    }
+
     pub fn resume(&self) {
         self.light_client.resume();
     }

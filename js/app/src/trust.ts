@@ -49,7 +49,10 @@ export async function start(invitation?: Invitation): Promise<void> {
   if (storedAtStart) {
     const { text, from } = JSON.parse(storedAtStart);
     try {
+      // A publisher's newest file says which servers are down. It comes while the verifier loads, and nothing waits for it.
+      const newest = String(text).includes('"checked"') ? download(BESIDE).catch(() => undefined) : undefined;
       trusted = { text, from, phone: await connectWithHeadStart(text) };
+      newest?.then((file) => file && trusted.phone.hint(file.text)).catch(() => {});
     } catch (error) {
       // A damaged record will never start, so it must be possible to replace it.
       hasFailedToStart = !(error instanceof TrothError && error.kind === "invalid");

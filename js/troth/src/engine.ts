@@ -222,6 +222,10 @@ export class LocalEngine {
     this.#core.vouch(ms);
   }
 
+  async hint(unresponsive: number[] | undefined, untilMs: number) {
+    this.#core.hint(unresponsive && new Uint8Array(Uint16Array.from(unresponsive).buffer), untilMs);
+  }
+
   async resume() {
     this.#core.resume();
   }

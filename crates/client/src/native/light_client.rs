@@ -24,7 +24,9 @@ impl LightClient {
     /// A phone that has seen nothing, and keeps what it sees only in memory.
     pub fn new(servers: &Servers, limits: Limits) -> Self {
         let platform = Native { servers: servers.clone(), home: None, latency_cache: None, started: Instant::now() };
-        Self::on(platform, servers.signature_cache.clone(), servers.urls().len(), limits)
+        let light_client = Self::on(platform, servers.signature_cache.clone(), servers.urls().len(), limits);
+        servers.checked.iter().for_each(|checked| light_client.take_hint(checked));
+        light_client
     }
 
     /// Keeps what it sees in `dir`, and knows what was seen there before.

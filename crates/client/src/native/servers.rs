@@ -44,6 +44,8 @@ pub struct Servers {
     credentials: Option<Credentials>,
     accepts_stale: bool,
     is_browser: bool,
+    /// As the file had it.
+    pub(super) checked: Option<troth_model::Checked>,
 }
 
 /// What whoever watches is told of each call.
@@ -332,6 +334,7 @@ impl Servers {
             credentials: None,
             accepts_stale: false,
             is_browser: false,
+            checked: network.checked.clone(),
         })
     }
 

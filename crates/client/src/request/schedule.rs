@@ -3,7 +3,8 @@
 //! A call is *owed* when the last one has failed, or has had its whole turn. Those calls are always made, so one honest
 //! server is enough. [`crate::reaction`] says how soon one follows a failure. Any earlier call is a *hedge*, which is made
 //! when a reply is late, and only if the client's budget allows it. A client that has no open connection makes two at once,
-//! since it may draw a second bad server.
+//! since it may draw a second bad server. While a publisher [finds the network calm](ServerSelector::is_calm), such a client
+//! needs no budget until it has called f + 1 servers.
 //!
 //! An overloaded server refuses at once, so silence means a bad server, and the first f + 1 servers are asked quickly.
 //! If they are all silent, a link is at fault and no call can help. So turns are then long for the first half of the time,
@@ -149,11 +150,13 @@ impl CallSchedule {
             self.owed_at = self.owed_at.max(self.late_at);
             return false;
         }
-        if self.calls > 0 && self.is_plain_query() && selector.budget.suspects_full_link() {
+        let is_searching = selector.is_calm(now) && !selector.is_connected(now);
+        if self.calls > 0 && self.is_plain_query() && selector.budget.suspects_full_link() && !is_searching {
             self.is_link_full = true;
             self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
         }
-        let is_due = now >= self.owed_at || self.is_worth_hedging() && selector.may_hedge(now);
+        let may_hedge = selector.may_hedge(now) || is_searching && self.is_plain_query();
+        let is_due = now >= self.owed_at || self.is_worth_hedging() && may_hedge;
         if !is_due {
             self.late_at = self.owed_at;
         }

@@ -3,6 +3,7 @@
 use super::{
     Load, Progress, Stress,
     flood::FLOODER,
+    hints::Hints,
     impatient::Visitors,
     lean::Skimmer,
     pacer::{Pacer, Turn},
@@ -56,6 +57,7 @@ pub struct Crowd {
     skimmer: Skimmer,
     /// What the first visitor knew after its first answer. Those that have slept begin with it.
     old_home: OnceLock<TrustedState>,
+    hints: Hints,
     log: Arc<Log>,
 }
 
@@ -91,7 +93,7 @@ struct Asking<'a> {
 }
 
 impl Crowd {
-    pub fn new(ledger: Arc<Ledger>, load: Load, servers: &Servers, keys: Keys) -> Arc<Self> {
+    pub fn new(ledger: Arc<Ledger>, load: Load, servers: &Servers, keys: Keys, hints: Hints) -> Arc<Self> {
         let log = Arc::new(Log {
             start: OnceLock::new(),
             record: Mutex::new(Record::new(&load.schedule)),
@@ -124,6 +126,7 @@ impl Crowd {
             ledger,
             load,
             keys,
+            hints,
             log,
         })
     }
@@ -190,6 +193,9 @@ impl Crowd {
         let visit = Visit::draw(&mut dice);
         let client = self.own_client(visit.is_browser);
         client.phone.cross_check_alone();
+        if visit.is_browser {
+            self.hints.give_to(&client.phone);
+        }
         if let Some(home) = self.old_home.get().filter(|_| visit.is_returning) {
             client.phone.recall_memory(home.clone());
         }

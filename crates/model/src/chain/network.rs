@@ -99,13 +99,22 @@ pub struct Publisher {
     pub url: String,
 }
 
+impl Publisher {
+    /// Where it serves the `network.json` that it keeps, for a web host on another machine to copy.
+    pub const FILE_PATH: &str = "/network.json";
+}
+
 /// When a quorum last confirmed the file's committee, and until when that cannot have retired. Both are by the network's time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checked {
     #[serde(rename = "at_ms")]
     pub at: Timestamp,
     #[serde(rename = "until_ms")]
     pub until: Timestamp,
+    /// The positions in `servers` of those that did not answer the publisher promptly just now. It is absent if more than f
+    /// did not, as in an overload. It is a hint, and decides only whom a client asks and how soon.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unresponsive: Option<Vec<u16>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

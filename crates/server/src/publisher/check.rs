@@ -52,7 +52,7 @@ impl Checker {
         let committee = TrustAnchor::new(file).map_err(SetupError::from)?.committee().hash();
         let now = wall_time();
         // A clock that is behind the file's date is wrong, and cannot tell how much is left.
-        let checked = file.checked.filter(|checked| checked.at <= now.after(CLOCK_MARGIN));
+        let checked = file.checked.as_ref().filter(|checked| checked.at <= now.after(CLOCK_MARGIN));
         let length = checked.map(|checked| checked.until.since(now)).max(is_vouched.then_some(VOUCH_TIME));
         let lease = Lease { length: length.unwrap_or_default(), ..Lease::beginning_now() };
         Ok(Self { in_office: vec![(committee, lease)] })
@@ -81,7 +81,8 @@ impl Checker {
             (pending.next_committee, lease_until(due.after(seconds(pending.next_seconds.min(notice.seconds)))))
         });
         self.in_office = Vec::from_iter([(committee, lease)].into_iter().chain(next));
-        let checked = (!lease.length.is_zero()).then(|| Checked { at: now, until: now.after(lease.length) });
+        let checked =
+            (!lease.length.is_zero()).then(|| Checked { at: now, until: now.after(lease.length), unresponsive: None });
         Ok((Network { checked, ..network }, (notice.seconds > 0).then(|| (trust.epoch_start(), lease))))
     }
 
