@@ -3,6 +3,7 @@
 mod attestation;
 mod cross_check;
 mod following;
+mod liveness;
 mod schema;
 mod writing;
 

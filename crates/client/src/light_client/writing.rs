@@ -132,6 +132,7 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     async fn send_in_time(&self, transaction: &SignedTransaction) -> Outcome {
+        self.find_live_server().await;
         let mut outcome = self.deliver(transaction).await;
         if let Outcome::Included { receipt, .. } = &mut outcome {
             receipt.ending.restore_text(transaction);
