@@ -366,7 +366,8 @@ impl<D: Platform> LightClientOn<D> {
         loop {
             let (url, number, goes_on) = self.client().dial(place);
             let spare = goes_on.then(|| call.clone());
-            let result = self.call(Call { url, ..call }, heard, buffers).await;
+            let call_here = Call { url, joins_split_reply: call.nonce.is_some(), ..call };
+            let result = self.call(call_here, heard, buffers).await.and_then(Delivery::joined);
             match &result {
                 Ok(_) => self.client().note_reply(Height(moved_at.load(Ordering::Relaxed))),
                 Err(fault) => self.client().note_failed_call(place, number, fault),

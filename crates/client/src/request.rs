@@ -31,7 +31,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_model::{Freshness, Height, Nonce, Query, Reply, Request, Timestamp};
+use troth_model::{Freshness, Height, NoReading, Nonce, Query, Reply, Request, Timestamp};
 use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
@@ -135,6 +135,8 @@ pub struct Call {
     pub body: Vec<u8>,
     /// The nonce in `body`, if it asks for an ordinary time reading. A device may announce it while it connects.
     pub nonce: Option<Nonce>,
+    /// Whether its caller [joins](Reply::join) a split reply. A device may then ask for one.
+    pub joins_split_reply: bool,
     pub bytes_max: usize,
     /// How long its request has been under way. A device that is short of connections serves the newest first.
     pub waited: Duration,
@@ -178,6 +180,17 @@ enum State {
     Called(Terms),
     Paused { until: Duration },
     GivenUp,
+}
+
+impl Delivery {
+    /// Puts a split reply together, and leaves any other as it is.
+    pub(crate) fn joined(self) -> Result<Self, Fault> {
+        match Reply::join(&self.body) {
+            None => Ok(self),
+            Some(Ok(body)) => Ok(Self { body: body.into(), ..self }),
+            Some(Err(NoReading)) => Err(Fault::refusal(503, "this server got no time reading")),
+        }
+    }
 }
 
 impl Call {
@@ -228,6 +241,7 @@ impl Call {
             waited: Duration::ZERO,
             has_low_priority: false,
             nonce: None,
+            joins_split_reply: false,
             until: None,
             arrival_max: None,
             promised: Arc::default(),

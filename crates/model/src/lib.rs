@@ -46,7 +46,7 @@ pub use data::{
     value::{Cell, Type, Value},
 };
 pub use hash::{Domain, Hash, digest};
-pub use message::{MessageError, Reply, Request, Submission};
+pub use message::{MessageError, NoReading, Reply, Request, Submission};
 pub use proof::{
     requirement::{Need, Place, Requirement},
     seal,

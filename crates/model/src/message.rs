@@ -1,5 +1,9 @@
 //! What passes between a client and a server. Each message starts with its [`WIRE_VERSION`].
 
+mod split;
+
+pub use split::NoReading;
+
 use crate::{
     EpochProof, Freshness, Hash, Header, Height, Malformed, OtherVersion, Query, SignedTransaction, TimeReading,
     WIRE_VERSION,

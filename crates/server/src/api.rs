@@ -3,6 +3,7 @@
 mod attestations;
 mod cached;
 mod chunks;
+mod draft;
 mod encoded;
 mod followers;
 mod forwarding;
@@ -35,7 +36,7 @@ use tokio::{
 };
 use troth_client::{Restore, Stall};
 use troth_model::{
-    Freshness, Hash, Height, History, Malformed, PEER_VERSION, PROGRAM_VERSION, Receipt, Reply, Request,
+    Freshness, Hash, Height, History, Malformed, Nonce, PEER_VERSION, PROGRAM_VERSION, Receipt, Reply, Request,
     SignedTransaction, Submission, TimeReading, Timestamp, WIRE_VERSION,
 };
 use utoipa::ToSchema;
@@ -65,6 +66,7 @@ use crate::{
     },
 };
 use attestations::Attestations;
+use draft::Draft;
 use encoded::EncodedRequest;
 use openapi::{BINARY, Binary, Busy, Flags};
 use signature_batches::SignatureBatches;
@@ -235,9 +237,7 @@ fn handler(api: Arc<Api>) -> Handler {
         let flags = || RawQuery(request.target.query().map(String::from));
         let response = match (&request.method, request.target.path()) {
             (&Method::POST, "/v1/query") => {
-                query(State(api.clone()), Extension(request.admission), flags(), request.body.into())
-                    .then(Response::binary)
-                    .boxed()
+                draft_reply(api.clone(), request.admission, flags(), request.body.into()).then(Draft::respond).boxed()
             }
             (&Method::POST, "/v1/submit") => {
                 submit(State(api.clone()), Extension(request.admission), flags(), request.body.into())
@@ -294,16 +294,34 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
 )]
 async fn query(
     State(api): State<Arc<Api>>,
-    admission: Extension<Admission>,
-    RawQuery(flags): RawQuery,
+    Extension(admission): Extension<Admission>,
+    flags: RawQuery,
     body: Body,
 ) -> Result<Vec<u8>, Refused> {
+    draft_reply(api, admission, flags, body).await?.whole().await
+}
+
+async fn draft_reply(
+    api: Arc<Api>,
+    admission: Admission,
+    RawQuery(flags): RawQuery,
+    body: Body,
+) -> Result<Draft, Refused> {
     api.refuse_if_behind(flags.as_deref())?;
     let request = EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?;
     if let Some(reply) = api.forward(flags.as_deref(), &admission, &request, None).await {
-        return Ok(reply);
+        return Ok(reply.into());
     }
-    Ok(api.dated(request.freshness, &admission, pin!(api.answer(request, &admission))).await?)
+    match request.freshness {
+        Freshness::Nonce(nonce) if admission.accepts_split && api.service.status.has_spare_core() => {
+            let reading = api.read_time(nonce, &admission);
+            let reply = api.answer(request, &admission).await?;
+            let reading =
+                reading.map(move |reading| reading.and_then(|one| api.refuse_if_just_woken(&one).map(|()| one)));
+            Ok(Draft { reply, reading: Some(reading.boxed()) })
+        }
+        freshness => Ok(api.dated(freshness, &admission, pin!(api.answer(request, &admission))).await?.into()),
+    }
 }
 
 /// Take a signed transaction
@@ -546,10 +564,7 @@ impl Api {
         let (mut reply, reading) = match freshness {
             Freshness::Known => return answer.await,
             Freshness::Nonce(nonce) => {
-                let reading = match admission.early_reading.as_ref().and_then(|early| early.take(nonce)) {
-                    Some(early) => early.left_future(),
-                    None => self.service.readings.read_time(nonce).right_future(),
-                };
+                let reading = self.read_time(nonce, admission);
                 (answer.await?, reading.await?)
             }
             Freshness::Strict(nonce) => {
@@ -563,6 +578,18 @@ impl Api {
         self.refuse_if_just_woken(&reading)?;
         Reply::add_reading(&mut reply, &reading);
         Ok(reply)
+    }
+
+    /// Starts on a reading, unless the connection's handshake has done so.
+    fn read_time(
+        &self,
+        nonce: Nonce,
+        admission: &Admission,
+    ) -> impl Future<Output = Result<TimeReading, Refusal>> + use<> {
+        match admission.early_reading.as_ref().and_then(|early| early.take(nonce)) {
+            Some(early) => early.left_future(),
+            None => self.service.readings.read_time(nonce).right_future(),
+        }
     }
 
     /// After all machines were suspended, a reading proves a stall although the next block is only a moment away. That

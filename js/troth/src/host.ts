@@ -3,6 +3,9 @@ import { sleep } from "./sleep.js";
 import { type Change, inTime, read, type Storage } from "./storage.js";
 import type { Instance } from "./trap.js";
 
+/** The core joins a reply whose time reading comes last. */
+const ACCEPTED = "application/x-troth-split, */*";
+
 /** Something under way. Each promise that it gives must settle once it is cancelled. */
 interface Task {
   next(): Promise<unknown>;
@@ -57,9 +60,9 @@ export class Host {
     const base = learnt && (learnt.startsWith("https:") || !given?.startsWith("https:")) ? learnt : given;
     const [{ fetch }, url, ending] = [this, base + target, new AbortController()];
     async function* exchange() {
-      // With no header of its own, a request needs no preflight, and so stays at one round trip.
+      // With no header of its own but `Accept`, a request needs no preflight, and so stays at one round trip.
       const response = await fetch(url, {
-        ...(body.length > 0 ? { method: "POST", body } : { method: "GET" }),
+        ...(body.length > 0 ? { method: "POST", body, headers: { accept: ACCEPTED } } : { method: "GET" }),
         signal: ending.signal,
         credentials: "omit",
         referrerPolicy: "no-referrer",

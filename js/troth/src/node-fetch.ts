@@ -26,7 +26,8 @@ export function fetchTrusting(roots: string[]): typeof fetch {
   const secure = trust ? new https.Agent({ ...POOL, ...trust }) : PUBLIC_AGENT;
   return (url, init = {}) =>
     new Promise((resolve, reject) => {
-      const options = { method: init.method, signal: init.signal ?? undefined };
+      const headers = init.headers as Record<string, string> | undefined;
+      const options = { method: init.method, headers, signal: init.signal ?? undefined };
       const request = /^https:/i.test(String(url))
         ? https.request(String(url), { ...options, agent: secure })
         : http.request(String(url), { ...options, agent: PLAIN_AGENT });

@@ -12,7 +12,7 @@ use http_body_util::{BodyExt, Either, Full};
 use hyper::{
     Method, Request, StatusCode, Uri,
     body::Body,
-    header::{AUTHORIZATION, CACHE_CONTROL},
+    header::{ACCEPT, AUTHORIZATION, CACHE_CONTROL},
     http::response::Parts,
 };
 use serde::Deserialize;
@@ -469,6 +469,9 @@ impl Servers {
         }
         if self.accepts_stale {
             request = request.header(CACHE_CONTROL, "max-stale");
+        }
+        if call.joins_split_reply {
+            request = request.header(ACCEPT, troth_model::Reply::SPLIT_MEDIA_TYPE);
         }
         if self.is_browser {
             request = browser::with_headers(request);

@@ -61,6 +61,7 @@ impl InProcess {
         let admission = Admission {
             validator: credential.and_then(|(validators, credential)| validators.authenticate(credential)),
             accepts_stale: head.headers.get(CACHE_CONTROL).is_some_and(|value| value == "max-stale"),
+            accepts_split: false,
             caller: Caller::new(&self.scheduler, Source::numbered(0)),
             slot: self.table.admit(),
             early_reading: None,
@@ -68,7 +69,7 @@ impl InProcess {
         admission.caller.set_exempt(true);
         let answer = (self.handler)(Request { method: head.method, target: head.uri, body, admission });
         async {
-            let Response { status, headers, body } = answer.await;
+            let Response { status, headers, body, .. } = answer.await;
             let mut response = http::Response::new(body);
             *response.status_mut() = status;
             response.headers_mut().extend(headers);

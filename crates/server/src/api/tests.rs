@@ -57,6 +57,7 @@ fn admission() -> Extension<Admission> {
     Extension(Admission {
         validator: None,
         accepts_stale: false,
+        accepts_split: false,
         caller: Caller::new(&turns, Source::numbered(0)),
         slot: table().admit(),
         early_reading: None,

@@ -2,7 +2,10 @@
 //!
 //! A lease is renewed for each whole step that moves, so a body that only trickles counts as stalled.
 
-use axum::body::Bytes;
+use axum::{
+    body::Bytes,
+    http::{HeaderValue, header::TRANSFER_ENCODING},
+};
 use futures::poll;
 use std::{io, pin::pin, task::Poll};
 use tokio::task::yield_now;
@@ -61,7 +64,28 @@ pub fn is_cut_short(body: &[u8]) -> bool {
 }
 
 /// Sends a response. A usual one takes a single write, and is charged to nobody unless the socket is full.
-pub async fn send(stream: &mut Stream, response: Response, persistence: Persistence, slot: &Slot) -> io::Result<()> {
+pub async fn send(
+    stream: &mut Stream,
+    mut response: Response,
+    persistence: Persistence,
+    slot: &Slot,
+) -> io::Result<()> {
+    let Some(rest) = response.rest.take() else { return send_start(stream, response, persistence, slot).await };
+    response.headers.push((TRANSFER_ENCODING, HeaderValue::from_static("chunked")));
+    response.body = chunk(&response.body).into();
+    send_start(stream, response, persistence, slot).await?;
+    let rest = rest.await;
+    slot.note_sending(stream.buffer_bytes());
+    stream.send(if rest.is_empty() { chunk(&[]) } else { [chunk(&rest), chunk(&[])].concat() }).await
+}
+
+/// An empty one ends the body.
+fn chunk(bytes: &[u8]) -> Vec<u8> {
+    [format!("{:x}\r\n", bytes.len()).as_bytes(), bytes, b"\r\n"].concat()
+}
+
+/// Sends the head, and all of the body that is known.
+async fn send_start(stream: &mut Stream, response: Response, persistence: Persistence, slot: &Slot) -> io::Result<()> {
     let mut lease = None;
     let buffer_bytes = stream.buffer_bytes();
     let mut note_progress = || {

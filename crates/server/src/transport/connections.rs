@@ -274,7 +274,8 @@ impl Connection {
         }
         // A cache may give the reply to a GET of a query to other clients.
         let accepts_stale = head.accepts_stale && (head.method == Method::POST || head.target.path() == "/v1/anchor");
-        Admission { validator, accepts_stale, caller: caller.clone(), slot: slot.clone(), early_reading }
+        let accepts_split = head.accepts_split;
+        Admission { validator, accepts_stale, accepts_split, caller: caller.clone(), slot: slot.clone(), early_reading }
     }
 
     async fn receive_body(&self, stream: &mut Stream, head: &Head) -> io::Result<Bytes> {

@@ -2,9 +2,10 @@
 
 use axum::http::{
     HeaderValue, Method, StatusCode, Uri,
-    header::{CACHE_CONTROL, CONTENT_LENGTH},
+    header::{CACHE_CONTROL, CONTENT_LENGTH, TRANSFER_ENCODING},
 };
 use std::mem::MaybeUninit;
+use troth_model::Reply;
 
 use super::{bodies::UNCHARGED_BYTES_MAX, routing::Response};
 
@@ -22,6 +23,7 @@ pub struct Head {
     pub persistence: Persistence,
     pub expects_continue: bool,
     pub accepts_stale: bool,
+    pub accepts_split: bool,
     /// How long the head was.
     pub bytes: usize,
 }
@@ -98,6 +100,7 @@ impl Head {
             persistence,
             expects_continue: !is_http_1_0 && has_token("expect", "100-continue"),
             accepts_stale: has_token("cache-control", "max-stale"),
+            accepts_split: !is_http_1_0 && has_token("accept", Reply::SPLIT_MEDIA_TYPE),
             bytes,
         })
     }
@@ -110,7 +113,7 @@ fn decimal(digits: &[u8]) -> Option<u64> {
 
 /// Returns the head of `response`, followed by `body_start`. Every response is [readable by any page](super::cors).
 pub fn encode(response: &Response, persistence: Persistence, body_start: &[u8]) -> Vec<u8> {
-    let Response { status, headers, body } = response;
+    let Response { status, headers, body, .. } = response;
     let mut bytes = Vec::with_capacity(RESPONSE_HEAD_BYTES + body_start.len());
     let mut line = |parts: &[&[u8]]| {
         parts.iter().for_each(|part| bytes.extend_from_slice(part));
@@ -126,7 +129,8 @@ pub fn encode(response: &Response, persistence: Persistence, body_start: &[u8]) 
         line(&[b"cache-control: no-store"]);
     }
     // The router states the length itself, since it leaves out the body of its response to `HEAD`.
-    if *status != StatusCode::NO_CONTENT && headers.iter().all(|(name, _)| name != CONTENT_LENGTH) {
+    let is_framed = headers.iter().any(|(name, _)| name == CONTENT_LENGTH || name == TRANSFER_ENCODING);
+    if *status != StatusCode::NO_CONTENT && !is_framed {
         line(&[b"content-length: ", body.len().to_string().as_bytes()]);
     }
     match persistence {

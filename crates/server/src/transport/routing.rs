@@ -1,4 +1,4 @@
-//! What passes between a connection and the endpoints. Both a request and its response are whole and in memory.
+//! What passes between a connection and the endpoints. Both a request and its response are whole and in memory, but for [`Response::rest`].
 
 use axum::{
     Router,
@@ -39,6 +39,8 @@ pub struct Admission {
     pub validator: Option<usize>,
     /// Whether a certified state of any age will do, from a server that has not caught up since its start.
     pub accepts_stale: bool,
+    /// Whether the response may have a [`Response::rest`].
+    pub accepts_split: bool,
     pub caller: Arc<Caller>,
     pub slot: Arc<Slot>,
     /// Only a connection's first request can have one.
@@ -49,6 +51,8 @@ pub struct Response {
     pub status: StatusCode,
     pub headers: Vec<(HeaderName, HeaderValue)>,
     pub body: Bytes,
+    /// A short end of the body that is not known yet. The start is sent meanwhile.
+    pub rest: Option<BoxFuture<'static, Vec<u8>>>,
 }
 
 impl Request {
@@ -64,7 +68,7 @@ impl Request {
 
 impl Response {
     pub fn empty(status: StatusCode) -> Self {
-        Self { status, headers: Vec::new(), body: Bytes::new() }
+        Self { status, headers: Vec::new(), body: Bytes::new(), rest: None }
     }
 
     /// The response of an endpoint that was called without the router.
@@ -72,7 +76,7 @@ impl Response {
         match reply {
             Ok(reply) => {
                 let headers = vec![(CONTENT_TYPE, const { HeaderValue::from_static(BINARY) })];
-                Self { status: StatusCode::OK, headers, body: reply.into() }
+                Self { status: StatusCode::OK, headers, body: reply.into(), rest: None }
             }
             Err(refused) => Self::collect(refused.into_response()).await,
         }
@@ -91,6 +95,6 @@ impl Response {
         let status = response.status();
         let headers = response.headers().iter().map(|(name, value)| (name.clone(), value.clone())).collect();
         let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.expect("a reply is in memory already");
-        Self { status, headers, body }
+        Self { status, headers, body, rest: None }
     }
 }
