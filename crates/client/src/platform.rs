@@ -2,6 +2,7 @@
 
 use crate::{Call, Client, Delivery, Error, Fault, Now};
 use std::{sync::atomic::AtomicUsize, time::Duration};
+use troth_model::Checked;
 
 /// Clocks, connections and a home. There is one for tokio and files, and one for JavaScript.
 #[expect(async_fn_in_trait, reason = "JavaScript's futures cannot be sent to another thread, and tokio's still can")]
@@ -16,6 +17,16 @@ pub trait Platform {
 
     /// Adds to `heard` as the bytes of the reply arrive. Dropping the future ends the call.
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault>;
+
+    /// Whether it knows where a publisher's newest `network.json` is.
+    fn can_fetch_hint(&self) -> bool {
+        false
+    }
+
+    /// The date and the hint of that file, if it lists the same servers.
+    async fn fetch_hint(&self) -> Option<Checked> {
+        None
+    }
 
     /// Runs `act` on the client once it knows all that the home does, and stores what it learnt before returning.
     /// All who share the home must take turns at this, so that they accept replies in one order, as one client would.

@@ -322,6 +322,11 @@ impl<Q: Question> RequestTask<Q> {
         self.schedule.failed(&client.selector, &Fault::Overtaken, false, self.unasked(client), now.steady);
     }
 
+    /// Call this when a hint has come, which may allow a hedge that was held back.
+    pub(crate) fn reconsider_hedge(&mut self, now: Now) {
+        self.schedule.reconsider_hedge(now.steady);
+    }
+
     /// When it times out, by the monotonic clock.
     pub(crate) fn deadline(&self) -> Duration {
         self.schedule.deadline

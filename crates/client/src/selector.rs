@@ -29,6 +29,7 @@ const OPEN_FOR: Duration = Duration::from_secs(60);
 
 /// A publisher's hint counts for at most this long, however far off its file's date is.
 const HINT_LIFE_MAX: Duration = Duration::from_secs(300);
+const HINT_FETCH_INTERVAL: Duration = Duration::from_secs(10);
 
 /// All times are by the monotonic clock.
 #[derive(Debug)]
@@ -46,6 +47,7 @@ pub(crate) struct ServerSelector {
     no_doubt_until: Duration,
     /// See [`Self::is_calm`].
     calm_until: Duration,
+    no_hint_fetch_until: Duration,
     random: fastrand::Rng,
 }
 
@@ -78,6 +80,7 @@ impl ServerSelector {
             has_doubt: false,
             no_doubt_until: Duration::ZERO,
             calm_until: Duration::ZERO,
+            no_hint_fetch_until: Duration::ZERO,
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -128,6 +131,15 @@ impl ServerSelector {
             let is_named = unresponsive.is_some_and(|servers| servers.contains(&server));
             standing.hinted_until = if is_named { self.calm_until } else { Duration::ZERO };
         }
+    }
+
+    /// Returns whether to fetch a hint now. Requests that overlap fetch only one.
+    pub fn take_turn_to_fetch_hint(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.no_hint_fetch_until && !self.is_connected(now);
+        if is_due {
+            self.no_hint_fetch_until = now.saturating_add(HINT_FETCH_INTERVAL);
+        }
+        is_due
     }
 
     /// Whether a publisher has just seen a quorum answer promptly, and this client has seen no overload since. A late reply

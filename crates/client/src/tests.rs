@@ -5,6 +5,7 @@ mod asking;
 mod backlog;
 mod crowd;
 mod framing;
+mod hints;
 mod history;
 mod known_issues;
 mod late_writes;

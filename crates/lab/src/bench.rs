@@ -254,6 +254,7 @@ fn run(
     network.publishers.retain(|_| load.setting.visits.is_none_or(|visits| !visits.surveys));
     // An installed client has an old file, and a browser gets the newest with its page.
     network.checked = None;
+    network.publishers.iter_mut().for_each(hints::let_stand_for_host);
     let network = &network;
 
     let servers = Servers::new(network)?;

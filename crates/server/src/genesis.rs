@@ -103,7 +103,7 @@ pub fn found_with<E: From<Error>>(
     let founding = Genesis { time, committee, catalogue: plan.catalogue.hash(), tries };
     let publisher_keys = Vec::from_iter(extras.publishers.iter().map(|_| new_key()));
     let publisher = |(key, address): (&SecretKey, &String)| {
-        Ok(Publisher { key: key.public(), url: format!("http://{}", address.parse::<Address>()?) })
+        Ok(Publisher { key: key.public(), url: format!("http://{}", address.parse::<Address>()?), file_url: None })
     };
     let network = Network {
         publishers: publisher_keys.iter().zip(&extras.publishers).map(publisher).collect::<Result<_, Error>>()?,

@@ -136,7 +136,11 @@ impl Address {
 
 /// A new client with the founding's `network.json`, which asks the first address first.
 fn new_client(addresses: &[Address], has_publisher: bool, limits: Limits) -> (LightClientOn<Device>, Calls) {
-    let publishers = Vec::from_iter(has_publisher.then(|| Publisher { key: publisher().public(), url: String::new() }));
+    let publishers = Vec::from_iter(has_publisher.then(|| Publisher {
+        key: publisher().public(),
+        url: String::new(),
+        file_url: None,
+    }));
     let network = Network { publishers, ..addresses[0].chain.network.clone() };
     let calls = Calls::default();
     let wall = TestChain::FOUNDED.after(DAY);

@@ -20,7 +20,8 @@ pub fn read(file: &JsValue) -> Option<Network> {
     let epochs = field(file, "epochs");
     let epochs = if epochs.is_undefined() { Vec::new() } else { bytes(&epochs)? };
     let named = field(file, "publishers").dyn_into::<Array>().unwrap_or_default();
-    let publisher = |one| Some(Publisher { key: PublicKey(bytes(&field(&one, "key"))?), url: String::new() });
+    let publisher =
+        |one| Some(Publisher { key: PublicKey(bytes(&field(&one, "key"))?), url: String::new(), file_url: None });
     Some(Network {
         epochs,
         publishers: named.iter().map(publisher).collect::<Option<_>>()?,

@@ -257,7 +257,7 @@ fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
         }
         ["publisher", address, key] => {
             let url = format!("http://{}", publish::address(address)?);
-            agreement.publishers.push(Publisher { key: public_key(key)?, url });
+            agreement.publishers.push(Publisher { key: public_key(key)?, url, file_url: None });
         }
         ["tls-root", file] => {
             let pem = files::text(&path.with_file_name(file))?;

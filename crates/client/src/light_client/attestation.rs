@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
     time::Duration,
 };
-use troth_model::{Attestation, Checked, Nonce};
+use troth_model::{Attestation, Nonce};
 
 /// The nonce that a call has carried, and where the device puts what came back for it.
 pub(super) struct Asked(Nonce, Arc<OnceLock<String>>);
@@ -16,13 +16,6 @@ impl<D: Platform> LightClientOn<D> {
     pub fn vouch_for_committee(&self, time: Duration) {
         let now = self.now();
         self.client().vouched = Some((now, time));
-    }
-
-    /// Takes in what a publisher's `network.json` says of the servers, which must be listed as they are for this client.
-    /// It asks the unresponsive ones last. That cannot change what it accepts, so the file needs no trust.
-    pub fn take_hint(&self, checked: &Checked) {
-        let now = self.now();
-        self.client().selector.hint(checked.unresponsive.as_deref(), checked.until.since(now.wall), now.steady);
     }
 
     pub(super) fn has_publishers(&self) -> bool {

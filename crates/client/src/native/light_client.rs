@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 use tokio::time::Instant;
+use troth_model::Checked;
 
 /// One light client. It is cheap to make, and its requests may overlap.
 pub type LightClient = LightClientOn<Native>;
@@ -57,6 +58,14 @@ impl Platform for Native {
 
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         self.servers.call(call, heard).await
+    }
+
+    fn can_fetch_hint(&self) -> bool {
+        self.servers.can_fetch_hint()
+    }
+
+    async fn fetch_hint(&self) -> Option<Checked> {
+        self.servers.fetch_hint().await
     }
 
     async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {

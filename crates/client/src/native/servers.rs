@@ -24,12 +24,13 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use troth_model::{Attestation, Catalogue, Height, Network};
+use troth_model::{Attestation, Catalogue, Checked, Height, Network};
 use troth_verify::Rejection;
 
 /// The header of a reply that [`Call::moved_at`] is taken from.
 pub const MOVED_HEADER: &str = "troth-moved";
 
+const FILE_BYTES_MAX: usize = 1 << 20;
 const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
 /// A status is under 2 KB. Parsing one can take over 16 times its size in memory, and validators parse each other's.
 const STATUS_BYTES_MAX: usize = 64 << 10;
@@ -45,7 +46,9 @@ pub struct Servers {
     accepts_stale: bool,
     is_browser: bool,
     /// As the file had it.
-    pub(super) checked: Option<troth_model::Checked>,
+    pub(super) checked: Option<Checked>,
+    /// The first of the publishers' [`troth_model::Publisher::file_url`].
+    file_url: Option<Arc<str>>,
 }
 
 /// What whoever watches is told of each call.
@@ -335,6 +338,7 @@ impl Servers {
             accepts_stale: false,
             is_browser: false,
             checked: network.checked.clone(),
+            file_url: network.publishers.iter().find_map(|publisher| publisher.file_url.as_deref()).map(Arc::from),
         })
     }
 
@@ -408,6 +412,20 @@ impl Servers {
         serde_json::from_slice(&body).map_err(|_| {
             other_version(&body).unwrap_or_else(|| Fault::Unreachable("what answered is not a Troth server".into()))
         })
+    }
+
+    /// A page is given its hint.
+    pub(super) fn can_fetch_hint(&self) -> bool {
+        self.file_url.is_some() && !self.is_browser
+    }
+
+    pub(super) async fn fetch_hint(&self) -> Option<Checked> {
+        let request = Request::get(self.file_url.as_deref()?).header(CACHE_CONTROL, "no-cache").body(Full::default());
+        let unread = &AtomicUsize::new(0);
+        // A pool can call any address.
+        let reply = self.servers[0].exchange(request, STATUS_TIME_MAX, FILE_BYTES_MAX, |_| (), unread).await.ok()?;
+        let file: Network = serde_json::from_slice(&reply.body).ok()?;
+        file.checked.filter(|_| file.servers.iter().map(|server| server.url.trim_end_matches('/')).eq(self.urls()))
     }
 
     pub fn signature_cache(&self) -> &SignatureCache {

@@ -62,6 +62,8 @@ pub(super) struct CallSchedule {
     /// How many attempts to connect have got no answer at all, as when a full link or its server drops them.
     ignored: u32,
     late_at: Duration,
+    /// Whether the latest call is late, and no hedge was allowed.
+    is_hedge_held_back: bool,
     first_late_at: Duration,
     patience: Duration,
     /// It is short enough for every server to be asked a second time.
@@ -106,6 +108,7 @@ impl CallSchedule {
             is_link_full: false,
             ignored: 0,
             late_at: now,
+            is_hedge_held_back: false,
             first_late_at: now,
             patience: Duration::ZERO,
             backoff_max: BACKOFF_MAX.min(timeout / (selector.servers() as u32 + 4)).max(BACKOFF_MIN),
@@ -151,16 +154,25 @@ impl CallSchedule {
             return false;
         }
         let is_searching = selector.is_calm(now) && !selector.is_connected(now);
-        if self.calls > 0 && self.is_plain_query() && selector.budget.suspects_full_link() && !is_searching {
+        if is_searching {
+            self.is_link_full = false;
+        } else if self.calls > 0 && self.is_plain_query() && selector.budget.suspects_full_link() {
             self.is_link_full = true;
             self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
         }
         let may_hedge = selector.may_hedge(now) || is_searching && self.is_plain_query();
         let is_due = now >= self.owed_at || self.is_worth_hedging() && may_hedge;
+        self.is_hedge_held_back = !is_due;
         if !is_due {
             self.late_at = self.owed_at;
         }
         is_due
+    }
+
+    pub fn reconsider_hedge(&mut self, now: Duration) {
+        if self.is_hedge_held_back {
+            self.late_at = self.late_at.min(now);
+        }
     }
 
     /// Whether its calls go by the [`slotted_retries`]. They never do for so long that a server could miss its turn.

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use troth_model::{Catalogue, EpochProof, Freshness, Height, Moment, Query, Reply, Request, Restart, TimeReading};
 use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
-const DETOUR: Duration = Duration::from_millis(100);
+pub(crate) const DETOUR: Duration = Duration::from_millis(100);
 /// Written out, it fits in the URLs that caches allow.
 const SHARED_BYTES_MAX: usize = 2000;
 /// Longer than any age, but time can still be added to it.

@@ -12,14 +12,18 @@ const FETCH_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone, Default)]
 pub struct Hints(Arc<Mutex<Option<Checked>>>);
 
+/// A benchmark has no web host, so the publisher's own port serves its file.
+pub fn let_stand_for_host(publisher: &mut Publisher) {
+    publisher.file_url.get_or_insert_with(|| [&publisher.url, Publisher::FILE_PATH].concat());
+}
+
 impl Hints {
     /// Fetches the file of the network's first publisher for as long as the runtime lasts.
     pub fn follow(network: &Network, runtime: &Runtime) -> Self {
         let hints = Self::default();
-        if let Some(publisher) = network.publishers.first()
+        if let Some(url) = network.publishers.first().and_then(|publisher| publisher.file_url.clone())
             && let Ok(http) = HttpClient::new(&network.tls_roots)
         {
-            let url = [&publisher.url, Publisher::FILE_PATH].concat();
             let newest = hints.0.clone();
             runtime.spawn(async move {
                 loop {

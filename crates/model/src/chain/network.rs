@@ -97,6 +97,9 @@ pub struct Publisher {
     pub key: PublicKey,
     /// Where servers reach it. Clients never call it.
     pub url: String,
+    /// Where a web host serves the `network.json` that it keeps. An installed client looks there for [`Checked::unresponsive`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_url: Option<String>,
 }
 
 impl Publisher {

@@ -26,6 +26,7 @@ mod endings;
 mod epochs;
 #[cfg(target_os = "linux")]
 mod failing_calls;
+mod failing_over;
 mod faults;
 #[cfg(target_os = "linux")]
 mod faulty_machine;
