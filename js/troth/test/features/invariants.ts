@@ -11,6 +11,7 @@ export const AFTER_EACH_EVENT: Invariant[] = [
   serversAgreeOnTheChain,
   anAnswerCanBeSaved,
   everyServerPassesOnAttestations,
+  thePublisherNamesNoServerAsDown,
   nothingHasFailed,
 ];
 export const AT_THE_END: Invariant[] = [everyServerHasEveryLine, serversAgreeOnTheHistory, nothingHasFailed];
@@ -43,6 +44,14 @@ async function everyServerPassesOnAttestations({ cluster }: Scenario) {
       if (!headers.has("troth-attestation")) throw new Error(`${server} passes on no attestation`);
     });
   }
+}
+
+async function thePublisherNamesNoServerAsDown({ cluster }: Scenario) {
+  if (!cluster.hasNotice) return;
+  await until(async () => {
+    const unresponsive = cluster.publisher.published().checked?.unresponsive;
+    if (unresponsive?.length !== 0) throw new Error(`the publisher's hint is ${unresponsive}`);
+  });
 }
 
 function serversAgreeOnTheChain(scenario: Scenario) {

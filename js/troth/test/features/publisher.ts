@@ -36,7 +36,7 @@ export class Publisher {
   }
 
   /** Its file's proofs of epochs, and until when it says that the committee which they lead to cannot retire. */
-  published(): { epochs?: string; checked?: { until_ms: number } } {
+  published(): { epochs?: string; checked?: { until_ms: number; unresponsive?: number[] } } {
     return JSON.parse(fs.readFileSync(this.#file, "utf8"));
   }
 
