@@ -36,10 +36,8 @@ use round::{CAPPED_AGE_MS, Chain, Round};
 
 /// The pause after each batch. A lone nonce goes at once, and under load batches form by themselves.
 const BEAT: Duration = Duration::from_millis(10);
-/// The pause of a busy server with near peers, whose clients have no long round trip to wait for as well.
+/// The pause of a busy server with no core to spare and near peers, whose clients have no long round trip to wait for as well.
 const LONG_BEAT: Duration = Duration::from_millis(20);
-/// The pause of a busy server that has a core to spare.
-const SHORT_BEAT: Duration = Duration::from_millis(5);
 /// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
 /// that came just after another would wait a whole beat on a server with nothing to do.
 const SPARE_BATCHES_MAX: u32 = 8;
@@ -206,13 +204,8 @@ impl Timekeeper {
 
     /// Smaller batches take more packets too, so a link that has lately been full rules them out.
     fn busy_beat(&self) -> Duration {
-        if self.status.has_spare_core() && self.spacing_left.is_zero() && !self.status.link_is_full() {
-            SHORT_BEAT
-        } else if self.peers.are_enough_near() {
-            LONG_BEAT
-        } else {
-            BEAT
-        }
+        let has_room = self.status.has_spare_core() && self.spacing_left.is_zero() && !self.status.link_is_full();
+        if !has_room && self.peers.are_enough_near() { LONG_BEAT } else { BEAT }
     }
 
     fn begin_round(
