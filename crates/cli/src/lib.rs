@@ -3,6 +3,7 @@
 mod backup;
 pub mod cluster;
 mod disk;
+mod dump;
 mod header;
 mod job;
 mod key;
@@ -45,6 +46,8 @@ enum Command {
     Sql(sql::Args),
     /// Print each proven change to a query's rows
     Watch(watch::Args),
+    /// Write the ledger's proven rows as SQL that PostgreSQL loads
+    Dump(dump::Args),
     /// Let psql and PostgreSQL's drivers ask, and pass on only what is proven
     Proxy(proxy::Args),
     /// Find out how a write ended, if that was unknown or its client died
@@ -101,6 +104,7 @@ pub fn main() -> ExitCode {
         }
         Command::Sql(args) => sql::run(args),
         Command::Watch(args) => watch::run(args),
+        Command::Dump(args) => dump::run(args),
         Command::Proxy(args) => proxy::run(args),
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),

@@ -3,6 +3,7 @@
 mod against_postgres;
 mod by_hand;
 mod copy;
+mod dump;
 mod interpreter;
 mod known_issues;
 mod locales;

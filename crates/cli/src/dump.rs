@@ -1,0 +1,107 @@
+//! `troth dump`: the ledger at one height, as SQL that PostgreSQL loads.
+//!
+//! Rows are written as their pages are proven, so a table of any size takes little memory. The whole script is one
+//! transaction, so a dump that was cut short loads nothing.
+
+mod postgres;
+
+use crate::{
+    connect,
+    show::{self, Format, Report, Style},
+};
+use anyhow::{Context, Result, bail, ensure};
+use postgres::{Export, comment, identifier};
+use std::{
+    io::{self, BufWriter, Write},
+    process::ExitCode,
+};
+use troth_client::{Error, LightClient, Limits, PagedQuery};
+use troth_model::{Catalogue, Datum, Height, Table};
+use troth_sql::Command;
+
+#[derive(clap::Args)]
+#[command(after_help = "Load it with `psql -v ON_ERROR_STOP=1 -f FILE`.")]
+pub struct Args {
+    #[command(flatten)]
+    connect: connect::Args,
+    /// Dump only this table, which may be a system table. May be repeated [default: all that the members have declared]
+    #[arg(long = "table", value_name = "NAME")]
+    tables: Vec<String>,
+    /// Dump the rows as they were at this height, under today's schema
+    #[arg(long, value_name = "HEIGHT")]
+    as_of: Option<u64>,
+    /// Dump every version of each row, with the columns _since and _until, and without keys or constraints
+    #[arg(long)]
+    history: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let light_client = args.connect.light_client(Limits::default())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let Err(error) = runtime.block_on(dump(&args, &light_client, &mut BufWriter::new(io::stdout().lock()))) else {
+        return Ok(ExitCode::SUCCESS);
+    };
+    let report = Report::from(error.downcast::<Error>()?);
+    let exit_code = report.exit_code();
+    report.print(Format::Csv, Style::default())?;
+    Ok(exit_code.into())
+}
+
+async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> Result<()> {
+    let present = light_client.refresh_catalogue().await?;
+    let catalogue = light_client.catalogue();
+    let height = args.as_of.map_or(present, Height);
+    ensure!(height <= present, "the network has reached only height {present}");
+    let mut exports = Vec::new();
+    for table in chosen_tables(&catalogue, &args.tables)? {
+        let all = reading(light_client, &format!("SELECT * FROM {}", identifier(&table.name)), height).await?;
+        exports.push(Export::new(table, all.columns().iter().map(|column| column.name.as_str()), args.history));
+    }
+
+    let title = format!("Troth network {}, history {}", args.connect.network()?.id, light_client.history().name);
+    write!(out, "{}{}", comment(&format!("{title}, at height {height}.")), postgres::opening(&exports))?;
+    let mut rows = 0;
+    for export in &exports {
+        let versions = if args.history { "FOR SYSTEM_TIME ALL" } else { "" };
+        let query = format!("SELECT {} FROM {} {versions}", export.column_list(), identifier(&export.table.name));
+        let mut reading = reading(light_client, &query, height).await?;
+        write!(out, "{}", export.create_and_copy())?;
+        while !reading.is_complete() {
+            let page = light_client.next_page(&mut reading).await?;
+            rows += page.rows.len();
+            page.rows.iter().try_for_each(|row| postgres::write_row(out, row))?;
+        }
+        writeln!(out, "\\.")?;
+    }
+    for export in exports.iter().filter(|_| !args.history) {
+        write!(out, "{}", export.keys_and_rules())?;
+        for column in export.identities() {
+            let (name, table) = (identifier(column), identifier(&export.table.name));
+            let query = format!("SELECT max({name}) FROM {table} FOR SYSTEM_TIME ALL");
+            let found = light_client.complete(&mut reading(light_client, &query, height).await?).await?;
+            if let [Datum::Integer(greatest)] = found.concat()[..] {
+                write!(out, "{}", export.restart_identity(column, greatest + 1))?;
+            }
+        }
+    }
+    for export in exports.iter().filter(|_| !args.history) {
+        write!(out, "{}", export.foreign_keys(&catalogue))?;
+    }
+    writeln!(out, "{}COMMIT;", postgres::annotations(&catalogue, &exports))?;
+    out.flush()?;
+    show::note(&format!("Verified and dumped at height {height}. Tables: {}. Rows: {rows}.", exports.len()));
+    Ok(())
+}
+
+fn chosen_tables<'a>(catalogue: &'a Catalogue, names: &[String]) -> Result<Vec<&'a Table>> {
+    for name in names {
+        catalogue.find(name).with_context(|| format!("there is no table {name}"))?;
+    }
+    let is_chosen = |table: &&Table| if names.is_empty() { !table.is_system() } else { names.contains(&table.name) };
+    Ok(catalogue.tables().iter().filter(is_chosen).collect())
+}
+
+async fn reading(light_client: &LightClient, query: &str, height: Height) -> Result<PagedQuery> {
+    let Command::Select(plan) = light_client.parse(query, &[]).await? else { bail!("{query} is no query") };
+    Ok(PagedQuery::new(plan).pinned_at(height))
+}

@@ -1,0 +1,208 @@
+//! Tables and rows in PostgreSQL's words.
+//!
+//! Members choose the names and the text, and the script runs with its loader's rights. So every name and value is quoted
+//! here, and the text of a view, which PostgreSQL might read otherwise than Troth does, is only ever a comment.
+
+use crate::sql::describe;
+use std::io::{self, Write};
+use troth_model::{Catalogue, Column, ColumnId, Datum, KeyPart, RuleKind, Table, Term, Type};
+use troth_sql::spell;
+
+/// A table, with those of its columns that are dumped.
+pub struct Export<'a> {
+    pub table: &'a Table,
+    columns: Vec<&'a Column>,
+    has_history: bool,
+}
+
+impl<'a> Export<'a> {
+    pub fn new<'n>(table: &'a Table, shown: impl Iterator<Item = &'n str>, has_history: bool) -> Self {
+        let shown = shown.filter_map(|name| table.column(name));
+        let versions = [ColumnId::SINCE, ColumnId::UNTIL].into_iter().filter(|_| has_history);
+        Self { table, columns: shown.chain(versions).map(|id| &table.columns[id.index()]).collect(), has_history }
+    }
+
+    pub fn column_list(&self) -> String {
+        Vec::from_iter(self.columns.iter().map(|column| identifier(&column.name))).join(", ")
+    }
+
+    /// The rows must follow, and then a line with `\.`.
+    pub fn create_and_copy(&self) -> String {
+        let declaration = |column: &&Column| {
+            let null = if column.nullable { "" } else { " NOT NULL" };
+            let default = match spell::default(column).filter(|_| !self.has_history) {
+                Some(_) if column.is_identity() => " GENERATED ALWAYS AS IDENTITY".into(),
+                Some(value) => format!(" DEFAULT {value}"),
+                None => String::new(),
+            };
+            format!("    {} {}{null}{default}", identifier(&column.name), type_name(&column.kind))
+        };
+        let (name, columns) = (self.name(), Vec::from_iter(self.columns.iter().map(declaration)).join(",\n"));
+        format!("\nCREATE TABLE {name} (\n{columns}\n);\nCOPY {name} ({}) FROM stdin;\n", self.column_list())
+    }
+
+    /// The primary key, the indexes on plain columns, and all rules but the foreign keys.
+    pub fn keys_and_rules(&self) -> String {
+        let (table, name) = (self.table, self.name());
+        let mut script = format!("\nALTER TABLE {name} ADD PRIMARY KEY ({});\n", names(table, &table.primary_key));
+        for rule in &table.rules {
+            let (own, words) = (identifier(&rule.name), || describe::rule(rule, table, &[]));
+            script += &match &rule.kind {
+                RuleKind::References { .. } => continue,
+                RuleKind::Check(condition) | RuleKind::TextCheck { condition, .. }
+                    if !condition.mentions(ColumnId::NOW) =>
+                {
+                    attempt(&format!("ALTER TABLE {name} ADD CONSTRAINT {own} {}", words()))
+                }
+                RuleKind::Unique(columns) => {
+                    attempt(&format!("ALTER TABLE {name} ADD CONSTRAINT {own} UNIQUE ({})", names(table, columns)))
+                }
+                kind if kind.is_unique() => {
+                    attempt(&format!("CREATE UNIQUE INDEX {own} ON {name} ({})", spell::unique_key(table, kind)))
+                }
+                _ => comment(&format!("Only Troth enforces {}: {}", rule.name, words())),
+            };
+        }
+        let is_of_rule = |index: &str| table.rules.iter().any(|rule| rule.kind.is_unique() && rule.name == index);
+        for (_, index) in table.ready_indexes().skip(1).filter(|(_, index)| !is_of_rule(&index.name)) {
+            let plain = |part| if let KeyPart::One(Term::Column(column)) = part { Some(column) } else { None };
+            let columns = index.parts(table).and_then(|parts| parts.into_iter().map(plain).collect::<Option<Vec<_>>>());
+            let (own, condition) = (identifier(&index.name), describe::condition(table, index));
+            script += &match columns.filter(|columns| !columns.is_empty()) {
+                Some(columns) => {
+                    attempt(&format!("CREATE INDEX {own} ON {name} ({}){condition}", names(table, &columns)))
+                }
+                None => comment(&format!("Only Troth has {} ({}){condition}", index.name, describe::key(table, index))),
+            };
+        }
+        script
+    }
+
+    pub fn foreign_keys(&self, catalogue: &Catalogue) -> String {
+        let mut script = String::new();
+        for rule in &self.table.rules {
+            let RuleKind::References { parent, parent_columns, .. } = &rule.kind else { continue };
+            let parent = catalogue.table(*parent).expect("a catalogue has the tables that its rules name");
+            let is_same = |key: &[ColumnId]| {
+                key.len() == parent_columns.len() && key.iter().all(|column| parent_columns.contains(column))
+            };
+            // Troth lets the columns include a key, where PostgreSQL wants them to be one.
+            if !is_same(&parent.primary_key)
+                && !parent.rules.iter().any(|rule| matches!(&rule.kind, RuleKind::Unique(key) if is_same(key)))
+            {
+                let (name, columns) = (identifier(&parent.name), names(parent, parent_columns));
+                script += &attempt(&format!("ALTER TABLE public.{name} ADD UNIQUE ({columns})"));
+            }
+            let (own, words) = (identifier(&rule.name), describe::rule(rule, self.table, catalogue.tables()));
+            script += &attempt(&format!("ALTER TABLE {} ADD CONSTRAINT {own} {words}", self.name()));
+        }
+        script
+    }
+
+    pub fn identities(&self) -> impl Iterator<Item = &str> {
+        self.columns.iter().filter(|column| column.is_identity()).map(|column| column.name.as_str())
+    }
+
+    pub fn restart_identity(&self, column: &str, next: i128) -> String {
+        attempt(&format!("ALTER TABLE {} ALTER {} RESTART WITH {next}", self.name(), identifier(column)))
+    }
+
+    fn name(&self) -> String {
+        format!("public.{}", identifier(&self.table.name))
+    }
+}
+
+/// The settings by which the rest is read, and the enumerations that the tables use.
+pub fn opening(exports: &[Export]) -> String {
+    let mut script = String::from(
+        "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\nSET timezone = 'UTC';\n\
+         SET search_path = pg_catalog, public;\nBEGIN;\n",
+    );
+    let mut made = Vec::new();
+    for column in exports.iter().flat_map(|export| &export.columns) {
+        if let Type::Enum { name, labels } = &column.kind
+            && !made.contains(&name)
+        {
+            made.push(name);
+            let labels = Vec::from_iter(labels.iter().map(|label| literal(label))).join(", ");
+            script += &format!("CREATE TYPE {} AS ENUM ({labels});\n", type_name(&column.kind));
+        }
+    }
+    script
+}
+
+/// The comments on the dumped tables, and the views.
+pub fn annotations(catalogue: &Catalogue, exports: &[Export]) -> String {
+    let mut script = String::from("\n");
+    for note in &catalogue.annotations().comments {
+        let Some(export) = exports.iter().find(|export| export.table.name == note.relation) else { continue };
+        let object = match &note.column {
+            Some(column) => format!("COLUMN {}.{}", export.name(), identifier(column)),
+            None => format!("TABLE {}", export.name()),
+        };
+        script += &attempt(&format!("COMMENT ON {object} IS {}", literal(&note.text)));
+    }
+    for view in &catalogue.annotations().views {
+        script += &comment(&format!("Troth has the view {}:\n{}", view.name, view.query));
+    }
+    script
+}
+
+/// One line in the text format of `COPY`.
+pub fn write_row(out: &mut impl Write, row: &[Datum]) -> io::Result<()> {
+    for (n, datum) in row.iter().enumerate() {
+        out.write_all(if n == 0 { b"" } else { b"\t" })?;
+        match datum {
+            Datum::Null => out.write_all(br"\N")?,
+            Datum::Bytes(_) => write!(out, "\\{datum}")?,
+            Datum::Text(text) => {
+                for byte in text.bytes() {
+                    match byte {
+                        b'\\' => out.write_all(br"\\")?,
+                        ..b' ' => write!(out, "\\{byte:03o}")?,
+                        _ => out.write_all(&[byte])?,
+                    }
+                }
+            }
+            _ => write!(out, "{datum}")?,
+        }
+    }
+    out.write_all(b"\n")
+}
+
+pub fn identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+pub fn comment(text: &str) -> String {
+    text.split(['\n', '\r']).map(|line| format!("-- {line}\n")).collect()
+}
+
+/// A statement that the rows can do without. If PostgreSQL refuses it, as for one of Troth's own functions, it only warns.
+fn attempt(statement: &str) -> String {
+    let body = format!(
+        "DECLARE s text := {}; BEGIN EXECUTE s; EXCEPTION WHEN OTHERS THEN RAISE WARNING 'left out: %: %', s, SQLERRM; END",
+        dollar_quoted(statement)
+    );
+    format!("DO {};\n", dollar_quoted(&body))
+}
+
+fn dollar_quoted(text: &str) -> String {
+    let tag = (0..).map(|n| format!("$q{n}")).find(|tag| !text.contains(tag)).expect("a text lacks some tag");
+    format!("{tag}${text}{tag}$")
+}
+
+fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+fn names(table: &Table, columns: &[ColumnId]) -> String {
+    Vec::from_iter(columns.iter().map(|column| identifier(&table.columns[column.index()].name))).join(", ")
+}
+
+fn type_name(kind: &Type) -> String {
+    match kind {
+        Type::Enum { name, .. } => format!("public.{}", identifier(name)),
+        _ => kind.to_string(),
+    }
+}

@@ -1,0 +1,102 @@
+//! `troth dump`, loaded into a real PostgreSQL and compared with what the proxy shows.
+
+use super::{KEY, Proxy, Said, against_postgres::oracle::Server, said, site_on};
+use crate::harness::Site;
+use std::process::Command;
+
+const ODD: &str = "\"o'dd \"\"$q0$; \\! echo\n--\"";
+
+fn dump(site: &Site, options: &[&str]) -> String {
+    let dumped = site.run(&[&["dump", "--network", "net/network.json", "--home", "home"], options].concat());
+    assert_eq!(dumped.code, 0, "{}", dumped.stderr);
+    dumped.stdout
+}
+
+fn load(site: &Site, script: &str) -> (Server, Said) {
+    let postgres = Server::start();
+    site.write("dump.sql", script);
+    let mut psql = Command::new("psql");
+    let loaded = said(psql.args(["-Xq", "-v", "ON_ERROR_STOP=1", &postgres.url(), "-f"]).arg(site.path("dump.sql")));
+    (postgres, loaded)
+}
+
+fn ask(postgres: &Server, sql: &str) -> Said {
+    said(Command::new("psql").args(["-XAtq", &postgres.url(), "-c", sql]))
+}
+
+#[test]
+fn postgres_holds_the_same_rows_and_constraints_whatever_the_names_and_texts() {
+    let site = site_on(&format!(
+        r#"CREATE TYPE mood AS ENUM ('it''s', 'b\');
+        CREATE TABLE {ODD} (id SERIAL PRIMARY KEY, "user" TEXT UNIQUE CHECK ("user" <> '$q1$'''), m mood DEFAULT 'it''s');
+        CREATE TABLE t (id INT PRIMARY KEY, p INT REFERENCES {ODD}, s TEXT, b BYTEA, n NUMERIC(9, 2) CHECK (n < 7.5), c CHAR(3),
+            u UUID DEFAULT gen_random_uuid(), d DATE, z TIMESTAMPTZ DEFAULT now() CHECK (z < now() + interval '24 hours'),
+            w TIMESTAMP(3), y BOOLEAN, v VARCHAR(4), FOR EACH (p) CHECK (count(*) < 9));
+        CREATE UNIQUE INDEX folded ON t (lower(v)); CREATE INDEX by_month ON t (month(z)); CREATE INDEX by_d ON t (d) WHERE y;
+        CREATE VIEW few AS SELECT id, 'a
+        DROP TABLE t' AS s FROM t; COMMENT ON COLUMN t.s IS 'it''s $q0$'"#
+    ));
+    let proxy = Proxy::start(&site, &KEY);
+    proxy.psql(&format!(r#"INSERT INTO {ODD} ("user", m) VALUES ('a', 'b\'), (NULL, NULL), ('gone', DEFAULT)"#)).ok();
+    proxy.psql(&format!("DELETE FROM {ODD} WHERE id = 3")).ok();
+    let awkward = "'\n\\.\n\\N\t\r\u{1b}\u{7}1 é😀'";
+    let first =
+        format!(r"(1, 1, {awkward}, '\x005c', -0.05, 'a', '0001-01-01', '2026-01-02 03:04:05.678', true, 'Ab')");
+    let second = r"(2, NULL, '', '', NULL, '', NULL, NULL, false, '\N')";
+    proxy.psql(&format!("INSERT INTO t (id, p, s, b, n, c, d, w, y, v) VALUES {first}, {second}")).ok();
+
+    site.sql_with(&["--strict"], "SELECT count(*) FROM t").expect("verified");
+    let (postgres, loaded) = load(&site, &dump(&site, &[]));
+    assert_eq!((loaded.ok(), &*loaded.err), ("", ""));
+    for table in [ODD, "t"] {
+        let query =
+            format!("SELECT *, {} FROM {table} ORDER BY id", if table == "t" { "s IS NULL, v IS NULL" } else { "1" });
+        assert_eq!(ask(&postgres, &query).ok(), proxy.psql(&query).ok());
+    }
+    assert_eq!(ask(&postgres, &format!("INSERT INTO {ODD} DEFAULT VALUES RETURNING id, m")).ok(), "4|it's\n");
+    assert_eq!(ask(&postgres, "SELECT col_description('t'::regclass, 3), 'by_d'::regclass").ok(), "it's $q0$|by_d\n");
+    for (change, broken) in
+        [("p = 9", "foreign key"), ("n = 7.5", "check"), ("v = 'aB'", "folded"), ("id = 1", "t_pkey")]
+    {
+        let refused = ask(&postgres, &format!("UPDATE t SET {change} WHERE id = 2"));
+        assert!(refused.err.contains(broken), "{change}: {}", refused.err);
+    }
+}
+
+#[test]
+fn a_dump_is_of_one_height_and_loads_whole_or_not_at_all() {
+    let site = site_on("CREATE TABLE a (id INT PRIMARY KEY, n INT); CREATE TABLE b (id INT PRIMARY KEY, n INT)");
+    let write = |sql: &str| site.sql(&format!("BEGIN; {sql}; COMMIT")).lines().pop().unwrap()["height"].to_string();
+    write("INSERT INTO a VALUES (1, 10); INSERT INTO b VALUES (1, 0)");
+    let moving = "UPDATE a SET n = n - 1; UPDATE b SET n = n + 1";
+    let height = write(moving);
+    write(moving);
+
+    let both = "SELECT a.n, b.n FROM a, b";
+    assert_eq!(ask(&load(&site, &dump(&site, &[])).0, both).ok(), "8|2\n");
+    assert_eq!(ask(&load(&site, &dump(&site, &["--as-of", &height])).0, both).ok(), "9|1\n");
+    let history = dump(&site, &["--history", "--table", "a", "--table", "troth_receipts", "--as-of", &height]);
+    let versions = "SELECT n, a._until IS NULL FROM a JOIN troth_receipts r ON r._since = a._since ORDER BY a._since";
+    assert_eq!(ask(&load(&site, &history).0, versions).ok(), "10|f\n9|t\n");
+
+    let whole = dump(&site, &[]);
+    let (postgres, _) = load(&site, &whole[..whole.rfind("\\.").unwrap()]);
+    assert!(ask(&postgres, "TABLE a").err.contains("does not exist"));
+    for (options, complaint) in [(["--table", "c"], "no table c"), (["--as-of", "999999"], "has reached only")] {
+        let refused = site.run(&[&["dump", "--network", "net/network.json", "--home", "home"][..], &options].concat());
+        assert!(
+            refused.code == 1 && refused.stdout.is_empty() && refused.stderr.contains(complaint),
+            "{}",
+            refused.stderr
+        );
+    }
+}
+
+#[test]
+fn openhands_ledger_loads_without_a_warning() {
+    let site = Site::openhand(4);
+    let (postgres, loaded) = load(&site, &dump(&site, &[]));
+    assert_eq!((loaded.ok(), &*loaded.err), ("", ""));
+    let totals = "SELECT count(*), sum(budget) FROM funds";
+    assert_eq!(ask(&postgres, totals).ok(), Proxy::start(&site, &[]).psql(totals).ok());
+}
