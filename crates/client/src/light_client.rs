@@ -314,7 +314,7 @@ impl<D: Platform> LightClientOn<D> {
         let began = self.now().steady;
         let is_awaited = &AtomicBool::new(false);
         let mut cross_check = None;
-        let mut hint = self.seek_hint(began);
+        let mut hint = if D::FETCHES_HINTS { self.seek_hint(began) } else { None };
         let mut cross_check_at = Some(began + self.cross_check_delay(task.deadline().saturating_sub(began)));
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
@@ -350,7 +350,8 @@ impl<D: Platform> LightClientOn<D> {
             event = poll_fn(|context| {
                 let polled = Pin::new(&mut next).poll(context);
                 cross_check.take_if(|(calls, _)| calls.as_mut().poll(context).is_ready());
-                if polled.is_pending()
+                if D::FETCHES_HINTS
+                    && polled.is_pending()
                     && let Some(Poll::Ready(is_found)) = hint.as_mut().map(|hint| Pin::new(hint).poll(context))
                 {
                     hint = None;

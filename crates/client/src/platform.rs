@@ -7,6 +7,9 @@ use troth_model::Checked;
 /// Clocks, connections and a home. There is one for tokio and files, and one for JavaScript.
 #[expect(async_fn_in_trait, reason = "JavaScript's futures cannot be sent to another thread, and tokio's still can")]
 pub trait Platform {
+    /// Whether [`Self::can_fetch_hint`] is ever true. As a constant, it keeps that code out of a browser's download.
+    const FETCHES_HINTS: bool = false;
+
     fn now(&self) -> Now;
 
     /// Secret, and never the same twice, even in a copy of this process. So it must come from the operating system

@@ -44,6 +44,8 @@ impl LightClient {
 }
 
 impl Platform for Native {
+    const FETCHES_HINTS: bool = true;
+
     fn now(&self) -> Now {
         Now { wall: self.servers.environment().wall_time(), steady: self.started.elapsed() }
     }
