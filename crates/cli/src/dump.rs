@@ -3,7 +3,7 @@
 //! Rows are written as their pages are proven, so a table of any size takes little memory. The whole script is one
 //! transaction, so a dump that was cut short loads nothing.
 
-mod postgres;
+pub mod postgres;
 
 use crate::{
     connect,
@@ -15,7 +15,7 @@ use std::{
     io::{self, BufWriter, Write},
     process::ExitCode,
 };
-use troth_client::{Error, LightClient, Limits, PagedQuery};
+use troth_client::{Error, LightClient, Limits, PagedQuery, Unsent};
 use troth_model::{Catalogue, Datum, Height, Table};
 use troth_sql::Command;
 
@@ -37,10 +37,13 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let light_client = args.connect.light_client(Limits::default())?;
+    finish(dump(&args, &light_client, &mut BufWriter::new(io::stdout().lock())))
+}
+
+/// Runs `work`. If an answer has failed, it exits as `troth sql` would.
+pub fn finish(work: impl Future<Output = Result<()>>) -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let Err(error) = runtime.block_on(dump(&args, &light_client, &mut BufWriter::new(io::stdout().lock()))) else {
-        return Ok(ExitCode::SUCCESS);
-    };
+    let Err(error) = runtime.block_on(work) else { return Ok(ExitCode::SUCCESS) };
     let report = Report::from(error.downcast::<Error>()?);
     let exit_code = report.exit_code();
     report.print(Format::Csv, Style::default())?;
@@ -52,11 +55,7 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
     let catalogue = light_client.catalogue();
     let height = args.as_of.map_or(present, Height);
     ensure!(height <= present, "the network has reached only height {present}");
-    let mut exports = Vec::new();
-    for table in chosen_tables(&catalogue, &args.tables)? {
-        let all = reading(light_client, &format!("SELECT * FROM {}", identifier(&table.name)), height).await?;
-        exports.push(Export::new(table, all.columns().iter().map(|column| column.name.as_str()), args.history));
-    }
+    let exports = exports(light_client, &catalogue, &args.tables, args.history).await?;
 
     let title = format!("Troth network {}, history {}", args.connect.network()?.id, light_client.history().name);
     write!(out, "{}{}", comment(&format!("{title}, at height {height}.")), postgres::opening(&exports))?;
@@ -93,6 +92,21 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
     Ok(())
 }
 
+/// The tables with these `names`, or all that the members have declared. Each has the columns that `SELECT *` shows.
+pub async fn exports<'a>(
+    light_client: &LightClient,
+    catalogue: &'a Catalogue,
+    names: &[String],
+    has_history: bool,
+) -> Result<Vec<Export<'a>>> {
+    let mut exports = Vec::new();
+    for table in chosen_tables(catalogue, names)? {
+        let all = reading(light_client, &format!("SELECT * FROM {}", identifier(&table.name)), Height(0)).await?;
+        exports.push(Export::new(table, all.columns().iter().map(|column| column.name.as_str()), has_history));
+    }
+    Ok(exports)
+}
+
 fn chosen_tables<'a>(catalogue: &'a Catalogue, names: &[String]) -> Result<Vec<&'a Table>> {
     for name in names {
         catalogue.find(name).with_context(|| format!("there is no table {name}"))?;
@@ -101,7 +115,11 @@ fn chosen_tables<'a>(catalogue: &'a Catalogue, names: &[String]) -> Result<Vec<&
     Ok(catalogue.tables().iter().filter(is_chosen).collect())
 }
 
-async fn reading(light_client: &LightClient, query: &str, height: Height) -> Result<PagedQuery> {
-    let Command::Select(plan) = light_client.parse(query, &[]).await? else { bail!("{query} is no query") };
-    Ok(PagedQuery::new(plan).pinned_at(height))
+pub async fn reading(light_client: &LightClient, query: &str, height: Height) -> Result<PagedQuery> {
+    match light_client.parse(query, &[]).await {
+        Ok(Command::Select(plan)) => Ok(PagedQuery::new(plan).pinned_at(height)),
+        Ok(_) => bail!("{query} is no query"),
+        Err(Unsent::Unanswered(error)) => Err(error.into()),
+        Err(invalid) => Err(invalid.into()),
+    }
 }

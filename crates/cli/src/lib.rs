@@ -12,6 +12,7 @@ mod mirror;
 mod outcome;
 mod proposal;
 mod proxy;
+mod replicate;
 mod serve;
 mod sites;
 mod size;
@@ -48,6 +49,8 @@ enum Command {
     Watch(watch::Args),
     /// Write the ledger's proven rows as SQL that PostgreSQL loads
     Dump(dump::Args),
+    /// Keep a PostgreSQL database equal to the ledger at a proven height
+    Replicate(replicate::Args),
     /// Let psql and PostgreSQL's drivers ask, and pass on only what is proven
     Proxy(proxy::Args),
     /// Find out how a write ended, if that was unknown or its client died
@@ -105,6 +108,7 @@ pub fn main() -> ExitCode {
         Command::Sql(args) => sql::run(args),
         Command::Watch(args) => watch::run(args),
         Command::Dump(args) => dump::run(args),
+        Command::Replicate(args) => replicate::run(args),
         Command::Proxy(args) => proxy::run(args),
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),

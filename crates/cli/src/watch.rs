@@ -122,7 +122,7 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
     }
 }
 
-fn is_outage(error: &Error) -> bool {
+pub fn is_outage(error: &Error) -> bool {
     matches!(error, Error::Timeout(_) | Error::Late(_) | Error::Stalled(_) | Error::Refused(_))
         || error.is_home_locked()
 }

@@ -8,10 +8,14 @@ use std::io::{self, Write};
 use troth_model::{Catalogue, Column, ColumnId, Datum, KeyPart, RuleKind, Table, Term, Type};
 use troth_sql::spell;
 
+/// The settings by which a script must be read.
+pub const SETTINGS: &str = "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\nSET timezone = 'UTC';\n\
+                            SET search_path = pg_catalog, public;\n";
+
 /// A table, with those of its columns that are dumped.
 pub struct Export<'a> {
     pub table: &'a Table,
-    columns: Vec<&'a Column>,
+    pub columns: Vec<&'a Column>,
     has_history: bool,
 }
 
@@ -24,6 +28,10 @@ impl<'a> Export<'a> {
 
     pub fn column_list(&self) -> String {
         Vec::from_iter(self.columns.iter().map(|column| identifier(&column.name))).join(", ")
+    }
+
+    pub fn key_list(&self) -> String {
+        names(self.table, &self.table.primary_key)
     }
 
     /// The rows must follow, and then a line with `\.`.
@@ -44,7 +52,7 @@ impl<'a> Export<'a> {
     /// The primary key, the indexes on plain columns, and all rules but the foreign keys.
     pub fn keys_and_rules(&self) -> String {
         let (table, name) = (self.table, self.name());
-        let mut script = format!("\nALTER TABLE {name} ADD PRIMARY KEY ({});\n", names(table, &table.primary_key));
+        let mut script = format!("\nALTER TABLE {name} ADD PRIMARY KEY ({});\n", self.key_list());
         for rule in &table.rules {
             let (own, words) = (identifier(&rule.name), || describe::rule(rule, table, &[]));
             script += &match &rule.kind {
@@ -107,17 +115,14 @@ impl<'a> Export<'a> {
         attempt(&format!("ALTER TABLE {} ALTER {} RESTART WITH {next}", self.name(), identifier(column)))
     }
 
-    fn name(&self) -> String {
+    pub fn name(&self) -> String {
         format!("public.{}", identifier(&self.table.name))
     }
 }
 
-/// The settings by which the rest is read, and the enumerations that the tables use.
+/// The start of a dump's transaction, and the enumerations that the tables use.
 pub fn opening(exports: &[Export]) -> String {
-    let mut script = String::from(
-        "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\nSET timezone = 'UTC';\n\
-         SET search_path = pg_catalog, public;\nBEGIN;\n",
-    );
+    let mut script = format!("{SETTINGS}BEGIN;\n");
     let mut made = Vec::new();
     for column in exports.iter().flat_map(|export| &export.columns) {
         if let Type::Enum { name, labels } = &column.kind
@@ -187,12 +192,12 @@ fn attempt(statement: &str) -> String {
     format!("DO {};\n", dollar_quoted(&body))
 }
 
-fn dollar_quoted(text: &str) -> String {
+pub fn dollar_quoted(text: &str) -> String {
     let tag = (0..).map(|n| format!("$q{n}")).find(|tag| !text.contains(tag)).expect("a text lacks some tag");
     format!("{tag}${text}{tag}$")
 }
 
-fn literal(text: &str) -> String {
+pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
@@ -200,7 +205,7 @@ fn names(table: &Table, columns: &[ColumnId]) -> String {
     Vec::from_iter(columns.iter().map(|column| identifier(&table.columns[column.index()].name))).join(", ")
 }
 
-fn type_name(kind: &Type) -> String {
+pub fn type_name(kind: &Type) -> String {
     match kind {
         Type::Enum { name, .. } => format!("public.{}", identifier(name)),
         _ => kind.to_string(),

@@ -8,6 +8,7 @@ mod interpreter;
 mod known_issues;
 mod locales;
 mod old_catalogues;
+mod replica;
 mod restarts;
 mod scripts;
 mod settings;

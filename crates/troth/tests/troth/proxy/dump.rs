@@ -4,7 +4,7 @@ use super::{KEY, Proxy, Said, against_postgres::oracle::Server, said, site_on};
 use crate::harness::Site;
 use std::process::Command;
 
-const ODD: &str = "\"o'dd \"\"$q0$; \\! echo\n--\"";
+pub const ODD: &str = "\"o'dd \"\"$q0$; \\! echo\n--\"";
 
 fn dump(site: &Site, options: &[&str]) -> String {
     let dumped = site.run(&[&["dump", "--network", "net/network.json", "--home", "home"], options].concat());
@@ -20,7 +20,7 @@ fn load(site: &Site, script: &str) -> (Server, Said) {
     (postgres, loaded)
 }
 
-fn ask(postgres: &Server, sql: &str) -> Said {
+pub fn ask(postgres: &Server, sql: &str) -> Said {
     said(Command::new("psql").args(["-XAtq", &postgres.url(), "-c", sql]))
 }
 

@@ -1,0 +1,55 @@
+//! One connection to PostgreSQL, through `psql`. So passwords, TLS and service files work as they do for its other clients.
+
+use anyhow::{Context, Result, bail};
+use std::{
+    io::{self, BufRead, BufReader, BufWriter, Write},
+    process::{Child, ChildStdin, ChildStdout, Command, Stdio},
+};
+
+/// No query prints such a line, since all text is asked for in hex.
+const DONE: &str = "done";
+const STOPPED: &str = "psql has stopped, for the reason above";
+
+/// A transaction that is open when this is dropped, or when the process dies, is rolled back.
+pub struct Psql {
+    process: Child,
+    input: BufWriter<ChildStdin>,
+    output: BufReader<ChildStdout>,
+}
+
+impl Psql {
+    pub fn connect(database: &str) -> Result<Self> {
+        let mut command = Command::new("psql");
+        command.args(["-XAtq", "-v", "ON_ERROR_STOP=1", "--dbname", database]);
+        let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+        let mut process = spawned.context("cannot run psql; install PostgreSQL's client")?;
+        let (input, output) = process.stdin.take().zip(process.stdout.take()).expect("both are piped");
+        Ok(Self { process, input: BufWriter::new(input), output: BufReader::new(output) })
+    }
+
+    /// Waits until all that was written has run, and then `sql`. Returns the rows that those have given.
+    pub fn run(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
+        writeln!(self, "{sql}\n\\echo {DONE}")?;
+        self.flush()?;
+        let mut rows = Vec::new();
+        for line in (&mut self.output).lines() {
+            match line? {
+                line if line == DONE => return Ok(rows),
+                line => rows.push(line.split('|').map(String::from).collect()),
+            }
+        }
+        self.process.wait()?;
+        bail!(STOPPED)
+    }
+}
+
+/// A broken pipe here must not pass for a closed stdout, at which a command ends in silence.
+impl Write for Psql {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.input.write(bytes).map_err(|_| io::Error::other(STOPPED))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.input.flush().map_err(|_| io::Error::other(STOPPED))
+    }
+}
