@@ -40,6 +40,7 @@ const DEFAULT_TABLES: &str = concat!(
 );
 const DEFAULT_NAMES: &str = include_str!("../../../examples/openhand/names.sql");
 const DEFAULT_NAME_INDEXES: &str = include_str!("../../../examples/openhand/name-indexes.sql");
+const DEFAULT_VIEWS: &str = include_str!("../../../examples/openhand/views.sql");
 const DEFAULT_SCHEMA_OF_RULES_1: &str = include_str!("cluster/default_schema_of_rules_1.sql");
 /// A test in `troth-lab` keeps this list true.
 pub const LIAR_KINDS: &str =
@@ -371,8 +372,10 @@ pub fn catalogue(rules: &'static Rules, schema_files: &[PathBuf]) -> Result<Cata
             &[DEFAULT_SCHEMA_OF_RULES_1]
         } else if rules == Rules::V2 {
             &[DEFAULT_TABLES, DEFAULT_NAMES]
-        } else {
+        } else if !rules.has_materialized_views {
             &[DEFAULT_TABLES, DEFAULT_NAMES, DEFAULT_NAME_INDEXES]
+        } else {
+            &[DEFAULT_TABLES, DEFAULT_NAMES, DEFAULT_NAME_INDEXES, DEFAULT_VIEWS]
         };
         schema.read(&parts.concat())?;
     }

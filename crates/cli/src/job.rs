@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_client::{LightClient, Limits, Outcome};
-use troth_model::{Cell, Datum, Governance, Job, JobKind, JobStatus, SecretKey, Statement, system::jobs};
+use troth_model::{Cell, Datum, Governance, Job, JobStatus, SecretKey, Statement, system::jobs};
 use troth_sql::Command;
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
@@ -126,7 +126,7 @@ fn ending(job: &Job) -> String {
         (JobStatus::Failed, Some(reason)) => format!("failed and removed, since {reason}"),
         (JobStatus::Failed, None) => "failed and removed, since the index that it needs could not be built".into(),
         (JobStatus::Cancelled, _) => "cancelled, since a proposal has dropped it".into(),
-        _ if job.kind == JobKind::Index => format!("built over {} rows", number(job.rows_done as u64)),
+        _ if job.kind.fills_tries() => format!("built over {} rows", number(job.rows_done as u64)),
         _ => format!("holds for all {} rows", number(job.rows_done as u64)),
     }
 }

@@ -368,7 +368,7 @@ impl PagedQuery {
             Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_)))
                 if !attempt.answer.is_too_large_however_cut() =>
             {
-                self.shares.give_up(server, error);
+                self.shares.give_up(server, attempt.answer.with_advice(error, &catalogue));
                 return Ok(());
             }
             Err(error) => return Err(error),

@@ -125,7 +125,8 @@ impl<D: Platform> LightClientOn<D> {
                 Err(Error::Answer(AnswerError::LabelAdded)) if subscription.plan.lacks_labels_of(&self.catalogue()) => {
                     subscription.replan(&self.catalogue())?;
                 }
-                Err(Error::Answer(AnswerError::TooCostly(_))) if subscription.narrow_below(self.floor()) => {}
+                Err(Error::Answer(AnswerError::TooCostly(_) | AnswerError::TooCostlyWithout(..)))
+                    if subscription.narrow_below(self.floor()) => {}
                 fetched => return fetched,
             }
         }

@@ -29,6 +29,7 @@ mod servers;
 mod sites;
 mod statement;
 pub(crate) mod tables;
+mod views;
 mod votes;
 pub mod work;
 

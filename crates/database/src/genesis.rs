@@ -215,9 +215,10 @@ impl StateBuilder {
         let scratch = intake.scratch.clone();
         let Runs { by_trie, samples, entries } = intake.finish(&sizes)?;
         let storage = Storage::new(store, sizes.budget);
-        let build = Build { storage: &storage, sizes, entries, report: &report, progress: Default::default() };
-        let roots = build.all(&schema.shapes, by_trie)?;
-        let state = State::new(height, schema, storage.clone(), roots, 0);
+        let build =
+            Build { schema: &schema, storage: &storage, sizes, entries, report: &report, progress: Default::default() };
+        let roots = build.all(by_trie)?;
+        let state = State::new(height, schema.clone(), storage.clone(), roots, 0);
         Ok((unfinished::with_unfinished_index(state, &build, &scratch)?, samples))
     }
 }

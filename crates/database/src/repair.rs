@@ -1,10 +1,15 @@
 //! Repairing a saved state whose file has a few damaged segments, with rows that other servers prove.
 //!
 //! A damaged segment's seal is still known. Its summary bounds the lost rows, so an ordinary query can fetch them, and its
-//! hash tells whether they are the right ones.
+//! hash tells whether they are the right ones. The lost groups of a materialized view are added up from its table instead.
 
-use crate::{State, execute::partial_build::PartialBuild, saved};
-use std::sync::Arc;
+use crate::{
+    State,
+    execute::partial_build::PartialBuild,
+    saved,
+    views::{self, Groups},
+};
+use std::{collections::BTreeSet, sync::Arc};
 use troth_model::{
     Cell, ColumnId, Comparison, Condition, Era, Header, Height, Order, Rows, Scan, Summary, TrieId, Version, Versions,
     row, wire::Reader,
@@ -25,6 +30,8 @@ pub struct Damage {
     pub trie: TrieId,
     /// As of [`Repair::height`], this finds every lost row. It may find others too.
     pub scan: Scan,
+    /// Whether the segment is a materialized view's. Its `scan` then means nothing, and [`Repair::derive`] restores it.
+    pub is_of_view: bool,
     trie_number: usize,
     segment: DamagedSegment,
 }
@@ -60,7 +67,8 @@ impl Repair {
                 let rows = Some(Rows { order: Order::total([], &shape.table, Versions::All), limit: None });
                 let condition = bounds_of(shape, segment.summary())?;
                 let scan = Scan { versions: Versions::All, rows, ..Scan::new(shape.id.table, condition) };
-                found.push(Damage { trie: shape.id, scan, trie_number, segment });
+                let is_of_view = state.schema.is_of_view(trie_number);
+                found.push(Damage { trie: shape.id, scan, is_of_view, trie_number, segment });
             }
         }
         Ok(found)
@@ -87,6 +95,26 @@ impl Repair {
         self.state = State::new(old.height, old.schema.clone(), old.storage.clone(), roots, 0);
         self.build = self.build.take().or_else(|| self.state.partial_build().ok().flatten());
         true
+    }
+
+    /// Restores the `damaged` segments of materialized views, with one pass over each of their tables. Call it once all other
+    /// segments are whole. It returns false unless the groups are exactly the lost ones.
+    pub fn derive(&mut self, damaged: &[Damage]) -> Result<bool, StoreError> {
+        let state = self.state.clone();
+        let mut lost = Vec::from_iter(damaged.iter().map(|_| Groups::default()));
+        for table in BTreeSet::from_iter(damaged.iter().map(|damage| damage.trie.table)) {
+            let of_table = damaged.iter().filter(|damage| damage.trie.table == table);
+            let tries = Vec::from_iter(BTreeSet::from_iter(of_table.map(|damage| damage.trie_number)));
+            views::derive(&state, &tries, None, |trie, mut groups| {
+                for (damage, lost) in damaged.iter().zip(&mut lost).filter(|(damage, _)| damage.trie_number == trie) {
+                    lost.add(groups.take_where(|key| damage.segment.holds(key)));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(damaged.iter().zip(lost).all(|(damage, lost)| {
+            state.0.schema.view_in(damage.trie_number).is_some_and(|view| self.restore(damage, &lost.into_rows(view)))
+        }))
     }
 
     /// Makes the repairs so far durable.

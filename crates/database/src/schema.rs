@@ -2,7 +2,7 @@
 
 use crate::price::Price;
 use troth_model::{
-    Catalogue, Era, RuleKind, Table, TableId, TrieId,
+    Catalogue, Era, Index, MaterializedView, RuleKind, Table, TableId, TrieId,
     system::{approvals, capacity, epochs, jobs, key_scopes, members, proposals, quotas, servers, sites},
 };
 use troth_trie::{Shape, StoreError};
@@ -16,6 +16,8 @@ pub struct Schema {
     /// For each index of each table, the number of its live trie. The catalogue would go through all indexes to find it.
     live_tries: Vec<Vec<usize>>,
     constraints: Vec<Constraints>,
+    /// For each table, its materialized views that have not been dropped, each with the number of its live trie.
+    views: Vec<Vec<(usize, MaterializedView)>>,
     pub quotas: Option<TableId>,
     /// `None` under rules 1, and without quotas.
     pub key_scopes: Option<TableId>,
@@ -66,7 +68,13 @@ impl Schema {
         let epochs = EpochTables::of(&catalogue);
         let jobs = governance_table(&catalogue, jobs::NAME);
         let enforced = Vec::from_iter(catalogue.tables().iter().map(Table::as_enforced));
+        let views_of = |(table, tries): (&Table, &Vec<usize>)| {
+            let view =
+                |(place, index): (u8, &Index)| Some((tries[usize::from(place)], index.materialized_view(table)?));
+            table.materialized_views().filter_map(view).collect()
+        };
         Ok(Self {
+            views: catalogue.tables().iter().zip(&live_tries).map(views_of).collect(),
             constraints: constraints_of(&enforced),
             enforced,
             jobs,
@@ -85,6 +93,22 @@ impl Schema {
     /// The table must exist.
     pub fn constraints(&self, table: TableId) -> &Constraints {
         &self.constraints[usize::from(table.0)]
+    }
+
+    /// The table's materialized views that have not been dropped, each with the number of its live trie. The table must exist.
+    pub fn views(&self, table: TableId) -> &[(usize, MaterializedView)] {
+        &self.views[usize::from(table.0)]
+    }
+
+    /// The materialized view whose groups the trie with this number holds.
+    pub fn view_in(&self, trie: usize) -> Option<&MaterializedView> {
+        self.views(self.shapes[trie].id.table).iter().find(|(own, _)| *own == trie).map(|(_, view)| view)
+    }
+
+    /// Whether the trie with this number is either of a materialized view's, even of a dropped one.
+    pub fn is_of_view(&self, trie: usize) -> bool {
+        let TrieId { table, index, .. } = self.shapes[trie].id;
+        self.catalogue.tables()[usize::from(table.0)].indexes[usize::from(index)].is_view()
     }
 
     /// The table and the index must exist.
@@ -106,9 +130,11 @@ impl Schema {
 
 /// The trie must exist.
 pub fn shape_of(catalogue: &Catalogue, id: TrieId) -> Result<Shape, StoreError> {
-    let table = catalogue.tables()[usize::from(id.table.0)].clone();
-    let index = &table.indexes[usize::from(id.index)];
-    let key = index.key(&table).ok_or_else(|| StoreError::Unknown(format!("index {}", index.name)))?;
+    let base = &catalogue.tables()[usize::from(id.table.0)];
+    let index = &base.indexes[usize::from(id.index)];
+    let unknown = || StoreError::Unknown(format!("index {}", index.name));
+    let table = if index.is_view() { index.materialized_view(base).ok_or_else(unknown)?.groups } else { base.clone() };
+    let key = index.key(&table).ok_or_else(unknown)?;
     Ok(Shape { id, table, key, rules: catalogue.rules() })
 }
 

@@ -160,7 +160,11 @@ impl Snapshot {
     pub fn finish(mut self, certificate: &[u8]) -> Result<State, StoreError> {
         while let Some(range) = self.missing.pop() {
             let primary = self.state.clone();
-            derive::changes(&primary, &range, |changes| self.merge(vec![(range.clone(), changes)]))?;
+            if primary.0.schema.is_of_view(range.trie()) {
+                self.state = derive::views(&primary, &range, &mut self.missing)?;
+            } else {
+                derive::changes(&primary, &range, |changes| self.merge(vec![(range.clone(), changes)]))?;
+            }
             self.save_progress()?;
         }
         if self.state.root() != self.header.state {
@@ -182,7 +186,11 @@ fn starting_point(
     let schema = Schema::new(catalogue)?;
     let (mut roots, mut missing) = (Vec::new(), Vec::new());
     for (trie, shape) in schema.shapes.iter().enumerate() {
-        let was_whole = |old: &&State| trie < old.0.roots.len() && can_be_copied(old.catalogue(), shape.id);
+        let was_ready_view =
+            |old: &State| old.0.schema.view_in(trie).is_some() && old.0.schema.shapes[trie].index().is_ready();
+        let was_whole = |old: &&State| {
+            trie < old.0.roots.len() && (can_be_copied(old.catalogue(), shape.id) || was_ready_view(old))
+        };
         let base = old.filter(was_whole).filter(|_| shape.index().is_ready());
         roots.push(base.map_or_else(Root::default, |old| old.0.roots[trie].clone()));
         if shape.id.era == Era::Live && shape.index().state != IndexState::Dropped {

@@ -61,7 +61,8 @@ pub use query::{
     condition::{Comparison, Condition},
     expression::{Expression, Operator, Scalar, Undefined, Width},
     order::{Cursor, Order, Rank, Sort},
-    totals::{Bucket, Group, Grouping, Measure, Tally, Totals},
+    over::ViewScan,
+    totals::{Bucket, Group, Grouping, Measure, Tally, Totals, Wanted},
 };
 pub use reason::Reason;
 pub use rules::{Rules, UnknownRules};
@@ -71,6 +72,7 @@ pub use schema::{
     change::{SchemaChange, SchemaEdit, keyless_reference},
     job::{Job, JobKind, JobStatus},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},
+    materialized::{DeclaredView, Figures, MaterializedView, UnsoundView},
     notice::{Notice, PendingChange},
     paging::PAGE_ENDS_BYTES_MAX,
     role::Role,

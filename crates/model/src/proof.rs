@@ -39,7 +39,8 @@ pub fn is_always_light(layout: &Layout) -> bool {
 /// What the server chose. A bad choice costs bytes, never truth.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PieceHead {
-    /// Which of the table's indexes follows, or [`crate::Split::INDEX`].
+    /// Which of the table's indexes follows, or [`crate::Split::INDEX`]. After the head of a materialized view's proof, a boolean
+    /// says whether it is narrowed to [`crate::Totals::wanted`].
     pub index: u8,
     /// Where the piece ends, if the scan is too much for one reply.
     pub end: Option<Cursor>,

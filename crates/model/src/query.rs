@@ -8,6 +8,7 @@ pub(crate) mod condition;
 pub(crate) mod expression;
 mod implication;
 pub(crate) mod order;
+pub(crate) mod over;
 pub(crate) mod strict;
 pub(crate) mod totals;
 
@@ -45,6 +46,7 @@ pub struct Scan {
     /// Present if the rows themselves are wanted.
     pub rows: Option<Rows>,
     /// Present if totals are wanted. They cover the whole piece, whatever the limit on rows.
+    #[borsh(serialize_with = "totals::write", deserialize_with = "totals::read")]
     pub totals: Option<Totals>,
 }
 

@@ -70,6 +70,8 @@ pub struct Rules {
     pub has_capacity: bool,
     /// Whether a network can record the [`crate::Site`] of each validator.
     pub has_sites: bool,
+    /// Whether a table may have materialized views. See [`crate::MaterializedView`].
+    pub has_materialized_views: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -125,6 +127,7 @@ impl Rules {
         dialect_of_views: 2,
         has_capacity: false,
         has_sites: false,
+        has_materialized_views: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -181,6 +184,7 @@ impl Rules {
         dialect_of_views: 5,
         has_capacity: true,
         has_sites: true,
+        has_materialized_views: true,
         ..*Self::V3
     };
 
@@ -198,6 +202,7 @@ impl Rules {
             && self.gives_notice
             && self.has_capacity
             && self.has_sites
+            && self.has_materialized_views
     }
 
     /// The alphabet of the constraints and views that are declared under these rules.

@@ -9,6 +9,7 @@ mod generated;
 pub mod job;
 pub mod key;
 mod labels;
+pub mod materialized;
 pub mod notice;
 pub mod paging;
 pub mod role;

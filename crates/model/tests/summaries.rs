@@ -128,7 +128,7 @@ proptest! {
         let group_by = group_by.map(|(column, bucket)| Grouping { column, bucket });
         use Measure::*;
         let measure = [Count(NUMBER), Sum(NUMBER), Min(NUMBER), Max(NUMBER), Min(TEXT), Max(TEXT), Sum(UNSUMMARISED)][measure];
-        let totals = Totals { group_by: group_by.get(by).into_iter().cloned().collect(), measures: vec![measure] };
+        let totals = Totals { group_by: group_by.get(by).into_iter().cloned().collect(), measures: vec![measure], ..Totals::default() };
         with_summary(&rows, |layout, summary| {
             assert_eq!(totals.follow_from(layout, summary), totals.of_summary(layout, summary).is_some());
             let Some(claimed) = totals.of_summary(layout, summary) else { return };

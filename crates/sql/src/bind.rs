@@ -42,7 +42,7 @@ use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 pub use group::place_of;
 pub use labels::meets_unknown_labels;
 pub use text::with_backslashes;
-pub use view::{columns_of_view, no_column_of_view};
+pub use view::{declared_view, no_column_of_view};
 pub use write::{converted, misfit};
 
 /// Also says whether the statement reads the labels of an enumeration as text.

@@ -12,6 +12,7 @@ pub mod periods;
 pub mod spellings;
 mod totals;
 mod units;
+mod wanted;
 
 use troth_model::{ColumnId, Query, Rules, Scan, Table, wire};
 
@@ -65,5 +66,8 @@ pub fn push(plan: &mut Plan, mut tables: Vec<&Table>, rules: &Rules, dialect: Di
     }
     totals::want_groups(plan, &tables, rules, dialect);
     totals::want_windows(plan);
+    if dialect >= Dialect::V5 && wanted::may_apply(plan, &tables) {
+        wanted::narrow(plan);
+    }
     Ok(())
 }

@@ -4,6 +4,7 @@ mod annotation;
 mod change;
 mod constraint;
 pub mod key;
+mod materialized;
 mod table;
 mod types;
 
@@ -85,7 +86,9 @@ impl Schema {
             Definition::Table(table) => self.create_table(table).map(|()| &table.name),
             Definition::Alter(alter) => self.alter_table(alter).map(|()| &alter.name),
             Definition::Index(index) => self.create_index(index).map(|()| &index.table),
-            Definition::View { name, .. } | Definition::Comment { relation: name, .. } => Ok(name),
+            Definition::View { name, .. }
+            | Definition::MaterializedView { name, .. }
+            | Definition::Comment { relation: name, .. } => Ok(name),
         }?;
         if Catalogue::encoded_len(self.rules, &self.tables, &self.annotations) > Catalogue::BYTES_MAX {
             return Err(name.span.mistake("the schema has grown too large to send to a phone", "declare less"));

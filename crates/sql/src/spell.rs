@@ -3,12 +3,46 @@
 use std::cmp::Ordering;
 
 use troth_model::{
-    Alphabet, Balance, Case, Column, ColumnId, Comparison, Condition, Datum, Decimal, Derived, Expression, Figure,
-    Folding, Measure, Operator, RuleKind, Table, TextFunction, Type, Value, Width,
+    Alphabet, Balance, Bucket, Case, Column, ColumnId, Comparison, Condition, Datum, Decimal, Derived, Expression,
+    Figure, Folding, Grouping, Measure, Operator, RuleKind, Table, TextFunction, Totals, Type, Value, Width,
 };
 
 pub fn names(table: &Table, columns: &[ColumnId]) -> String {
     columns.iter().map(|&column| name(table, column)).collect::<Vec<_>>().join(", ")
+}
+
+/// The query of a materialized view that keeps these `totals` of the rows that meet `kept`.
+pub fn totals(table: &Table, totals: &Totals, kept: Option<&Condition>) -> String {
+    let alias = |prefix: &str, column: ColumnId| {
+        crate::quoted_name(&format!("{prefix}_{}", table.columns[column.index()].name))
+    };
+    let mut items = Vec::new();
+    for &Grouping { column, ref bucket } in &totals.group_by {
+        match bucket {
+            Bucket::Value => items.push(name(table, column)),
+            Bucket::Period(period) | Bucket::PrecisePeriod(period, _) => {
+                let period = crate::period_name(*period);
+                items.push(format!("{period}({}) AS {}", name(table, column), alias(period, column)));
+            }
+            Bucket::Band(edges) => items.extend((1..).zip(edges).map(|(n, &edge)| {
+                let test = condition(table, &Condition::Compare(column, Comparison::GreaterOrEqual, edge.into()));
+                format!("{test} AS {}", alias(&format!("band{n}"), column))
+            })),
+        }
+    }
+    let keys = Vec::from_iter((1..=items.len()).map(|place| place.to_string()));
+    items.push("count(*)".into());
+    items.extend(totals.measures.iter().map(|measure| {
+        let function = match measure {
+            Measure::Count(_) => "count",
+            Measure::Sum(_) => "sum",
+            Measure::Min(_) => "min",
+            Measure::Max(_) => "max",
+        };
+        format!("{function}({}) AS {}", name(table, measure.column()), alias(function, measure.column()))
+    }));
+    let filter = kept.map_or(String::new(), |kept| format!(" WHERE {}", condition(table, kept)));
+    format!("SELECT {} FROM {}{filter} GROUP BY {}", items.join(", "), crate::quoted_name(&table.name), keys.join(", "))
 }
 
 pub fn balance(table: &Table, Balance { group_by, figures, claim }: &Balance) -> String {

@@ -58,7 +58,10 @@ pub struct SchemaStatements {
     pub added_labels: Vec<AddLabel>,
     pub added_columns: Vec<AddColumn>,
     pub dropped_indexes: Vec<DropIndex>,
+    pub dropped_views: Vec<DropIndex>,
     pub dropped_constraints: Vec<DropConstraint>,
+    /// The text of all the statements, in which the queries of views have their places.
+    pub text: String,
     /// The table and the column of each `SET NOT NULL`.
     pub required_columns: Vec<(Name, Name)>,
 }
@@ -418,6 +421,11 @@ pub enum Definition {
     /// The query is known by its place in the text.
     View {
         name: Name,
+        query: Span,
+    },
+    MaterializedView {
+        name: Name,
+        if_not_exists: bool,
         query: Span,
     },
     /// Without a text, it removes the comment.

@@ -42,6 +42,9 @@ impl Total {
         if !aggregate.filter.holds(row)? {
             return Ok(0);
         }
+        if let Some(group) = group.filter(|group| aggregate.distinct && group.distinct > 0) {
+            return self.count_in(group.distinct).map(|()| 0);
+        }
         let argument = aggregate.argument.chosen(row)?;
         if let (Some(group), Some(slot)) = (group, aggregate.measured_slot)
             && !matches!(argument, Formula::Constant(_))

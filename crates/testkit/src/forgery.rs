@@ -36,8 +36,17 @@ pub struct Forgery<'a> {
 pub struct PieceProof<'a> {
     pub head: PieceHead,
     pub split: Option<Split>,
+    /// Present if the head names a materialized view.
+    pub is_narrowed: Option<bool>,
     /// For each part, the live trie, and then the history if the scan needs it.
     pub tries: Vec<Pruned<'a>>,
+}
+
+fn names_view(catalogue: &Catalogue, scan: &Scan, head: &PieceHead) -> bool {
+    catalogue
+        .table(scan.table)
+        .and_then(|table| table.indexes.get(usize::from(head.index)))
+        .is_some_and(|index| index.is_view())
 }
 
 impl<'a> Forgery<'a> {
@@ -50,13 +59,14 @@ impl<'a> Forgery<'a> {
             let eras = [Era::Live, Era::History].into_iter();
             let eras = eras.take(if is_past || scan.versions == Versions::All { 2 } else { 1 });
             let split = (head.index == Split::INDEX).then(|| Split::read(&mut proofs)).transpose()?;
+            let is_narrowed = names_view(catalogue, scan, &head).then(|| proofs.get("head of a proof")).transpose()?;
             let indexes =
                 split.as_ref().map_or(vec![head.index], |split| split.parts.iter().map(|part| part.0).collect());
             let ids = indexes
                 .into_iter()
                 .flat_map(|index| eras.clone().map(move |era| TrieId { table: scan.table, index, era }));
             let tries = ids.map(|id| Pruned::read(catalogue, id, &mut proofs)).collect::<Result<_, _>>()?;
-            Ok::<_, MessageError>(PieceProof { head, split, tries })
+            Ok::<_, MessageError>(PieceProof { head, split, is_narrowed, tries })
         };
         let (mut pieces, is_past) = match query.as_of {
             Moment::Now => (Vec::new(), false),
@@ -73,9 +83,10 @@ impl<'a> Forgery<'a> {
 
     pub fn encode(&self) -> Vec<u8> {
         let mut proofs = Vec::new();
-        for PieceProof { head, split, tries } in &self.pieces {
+        for PieceProof { head, split, is_narrowed, tries } in &self.pieces {
             wire::put(&mut proofs, head);
             split.iter().for_each(|split| split.write(&mut proofs));
+            is_narrowed.iter().for_each(|is_narrowed| wire::put(&mut proofs, is_narrowed));
             tries.iter().for_each(|trie| trie.write(&mut proofs));
         }
         let Self { reading, header, certificate, catalogue, lineage, .. } = self;

@@ -4,6 +4,7 @@ use troth_model::Catalogue;
 use troth_sql::Schema;
 
 pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
+pub const VIEWS: &str = include_str!("../../../examples/openhand/views.sql");
 pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql");
 pub const SAFEGUARDS: &str = include_str!("../../../examples/openhand/safeguards.sql");
 pub const CLOSED_BOOKS: &str = include_str!("../../../examples/openhand/closed-books.sql");

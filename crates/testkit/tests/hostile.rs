@@ -110,8 +110,11 @@ fn a_column_cannot_be_sorted_grouped_or_linked_on_over_and_over() {
     assert!(!is_unanswerable(&test_chain, sorted(128)) && is_unanswerable(&test_chain, sorted(129)));
 
     let grouped = |times| {
-        let totals =
-            Totals { group_by: vec![Grouping { column: BODY, bucket: Bucket::Value }; times], measures: Vec::new() };
+        let totals = Totals {
+            group_by: vec![Grouping { column: BODY, bucket: Bucket::Value }; times],
+            measures: Vec::new(),
+            ..Totals::default()
+        };
         vec![Scan { totals: Some(totals), ..Scan::new(NOTES, Condition::TRUE) }]
     };
     assert!(!is_unanswerable(&test_chain, grouped(128)) && is_unanswerable(&test_chain, grouped(129)));

@@ -22,7 +22,7 @@ mod steps;
 
 use std::sync::Arc;
 
-use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Reason, Statement, Undefined};
+use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Reason, Statement, Undefined, Wanted};
 use troth_sql::{ErrorKind, Heading, Plan, SqlError, ValueError};
 
 pub(crate) use self::handover::is_order_of_an_index;
@@ -71,6 +71,9 @@ pub enum AnswerError {
          narrow it by indexed columns, use EXPLAIN to see why it is costly, or raise the limit on bytes of proof"
     )]
     TooCostly(u64),
+    /// The same, with the statement that would make the query cheap.
+    #[error("{costly}. The members could add what would serve it: {1}", costly = AnswerError::TooCostly(*.0))]
+    TooCostlyWithout(u64, Arc<str>),
     #[error(
         "the query needs over {0} bytes of memory to sort, group or join, which is this client's budget; \
          narrow it, add a LIMIT, or order by columns of the first table"
@@ -290,6 +293,18 @@ impl Answer {
         )
     }
 
+    /// Adds to its [`AnswerError::TooCostly`] the index or the materialized view that would serve the query, if there is any.
+    /// It stays a function so that crates/wasm/deferred.txt can name it.
+    #[inline(never)]
+    pub fn with_advice(&self, error: AnswerError, catalogue: &Catalogue) -> AnswerError {
+        let source = self.waiting.last().map_or(0, |batch| batch.source);
+        let table = self.plan.sources.get(source).and_then(|source| catalogue.table(source.scan.table));
+        match (error, table.and_then(|table| advice::for_source(&self.plan, source, table, catalogue.rules()))) {
+            (AnswerError::TooCostly(budget), Some(advice)) => AnswerError::TooCostlyWithout(budget, advice.into()),
+            (error, _) => error,
+        }
+    }
+
     /// Whether it has failed for the rows of one reply, so that smaller pages might have fitted.
     pub fn needs_smaller_pages(&self) -> bool {
         self.needs_smaller_pages
@@ -441,7 +456,11 @@ impl Answer {
             Some(search) => Some(Query { as_of: self.moment(), scans: vec![search.clone()] }),
             None => self.ask(),
         };
-        query.iter_mut().filter(|_| !self.own.is_empty()).try_for_each(|query| self.own.adapt(&mut query.scans))?;
+        if let Some(query) = query.as_mut().filter(|_| !self.own.is_empty()) {
+            // The transaction's writes may change which groups are the greatest, or add to a group that was only counted.
+            query.scans.iter_mut().flat_map(|scan| &mut scan.totals).for_each(|totals| totals.wanted = Wanted::All);
+            self.own.adapt(&mut query.scans)?;
+        }
         Ok(query)
     }
 

@@ -9,8 +9,8 @@
 use crate::{Rejection, answer::is_order_of_an_index};
 use std::collections::BTreeMap;
 use troth_model::{
-    Catalogue, Cursor, Era, Group, Hash, Index, Layout, Malformed, Match, Need, Part, Place, Requirement, Split,
-    Summary, Table, TrieId, Value,
+    Catalogue, Condition, Cursor, Era, Group, Hash, Index, Layout, Malformed, Match, Need, Part, Place, Requirement,
+    Split, Summary, Table, TrieId, Value,
     proof::{self, NODES_MAX, Node, PieceHead, ProofReader},
     row::{self, Cells},
     seal, state,
@@ -77,10 +77,52 @@ impl<'a> Proofs<'a> {
         }
     }
 
-    pub fn next_piece(&mut self, mut requirement: Requirement) -> Result<Piece, Rejection> {
-        let (scan, bytes_before) = (requirement.scan, self.reader.0.len());
-        let index = self.read_head(&mut requirement)?;
-        let table = self.catalogue.table(scan.table).ok_or(Malformed("query: it names no table"))?;
+    pub fn next_piece(&mut self, requirement: Requirement) -> Result<Piece, Rejection> {
+        let bytes_before = self.reader.0.len();
+        let head = PieceHead::read(&mut self.reader)?;
+        let table = self.catalogue.table(requirement.scan.table).ok_or(Malformed("query: it names no table"))?;
+        let mut piece = match table.indexes.get(usize::from(head.index)) {
+            Some(index) if index.is_view() => self.piece_of_view(&requirement, head, table, index)?,
+            _ => self.piece(requirement, head, table, None)?,
+        };
+        piece.cost.bytes = bytes_before - self.reader.0.len();
+        Ok(piece)
+    }
+
+    /// Checks a proof from the materialized view that `index` of `table` is, against the scan that stands for the one asked.
+    /// It stays a function so that crates/wasm/deferred.txt can name it.
+    #[inline(never)]
+    fn piece_of_view(
+        &mut self,
+        asked: &Requirement,
+        head: PieceHead,
+        table: &Table,
+        index: &Index,
+    ) -> Result<Piece, Rejection> {
+        let is_narrowed = self.reader.get("head of a proof")?;
+        let view = index.materialized_view(table).ok_or(Rejection::UnknownCatalogue)?;
+        // A cursor is in the columns of the base table, so no piece of a view can end at one.
+        let over = asked.over(table, &view, is_narrowed).filter(|_| head.end.is_none()).ok_or(Rejection::UnfitView)?;
+        let requirement = Requirement::new(&over.scan, Condition::TRUE, None);
+        let mut piece = self.piece(requirement, head, &view.groups, view.groups.indexes.first())?;
+        piece.groups.values_mut().for_each(|group| *group = over.group(group));
+        for row in std::mem::take(&mut piece.rows) {
+            let (key, group) = over.group_of_row(&row);
+            piece.groups.insert(key, group);
+        }
+        Ok(piece)
+    }
+
+    /// `table` is the one that the proof's rows belong to. For the groups of a view, `of_view` is its only index.
+    fn piece(
+        &mut self,
+        mut requirement: Requirement,
+        head: PieceHead,
+        table: &Table,
+        of_view: Option<&Index>,
+    ) -> Result<Piece, Rejection> {
+        let scan = requirement.scan;
+        let index = Self::follow_head(head, &mut requirement)?;
         let parts = match index {
             Split::INDEX if self.catalogue.rules().has_split_proofs => {
                 Split::read(&mut self.reader)?.parts_of(&scan.condition).ok_or(Rejection::BadSplit)?
@@ -93,7 +135,7 @@ impl<'a> Proofs<'a> {
         let mut found =
             Found { requirement: &requirement, follows_index, piece: Piece::default(), rows_left: self.rows_left };
         for part in &parts {
-            let index = index_of(part, table, &requirement)?;
+            let index = of_view.map_or_else(|| index_of(part, table, &requirement), Ok)?;
             for &era in requirement.eras() {
                 let layout = index.layout(era);
                 let (root, leaves) = self.rebuild(table, layout)?;
@@ -105,8 +147,7 @@ impl<'a> Proofs<'a> {
         }
 
         self.rows_left = found.rows_left;
-        let mut piece = found.into_piece()?;
-        piece.cost = Cost { bytes: bytes_before - self.reader.0.len(), ..piece.cost };
+        let piece = found.into_piece()?;
         Ok(Piece { end: requirement.end, ..piece })
     }
 
@@ -116,8 +157,7 @@ impl<'a> Proofs<'a> {
     }
 
     /// Takes the server's word on where the piece and the page end. The rule then holds it to that word.
-    fn read_head(&mut self, requirement: &mut Requirement) -> Result<u8, Rejection> {
-        let PieceHead { index, end, last } = PieceHead::read(&mut self.reader)?;
+    fn follow_head(PieceHead { index, end, last }: PieceHead, requirement: &mut Requirement) -> Result<u8, Rejection> {
         if let Some(end) = &end {
             if !end.is_well_formed() {
                 return Err(Malformed("cursor").into());
@@ -204,6 +244,7 @@ impl<'a> Proofs<'a> {
 fn index_of<'t>(part: &Part, table: &'t Table, requirement: &Requirement) -> Result<&'t Index, Rejection> {
     match table.indexes.get(usize::from(part.index)) {
         None => Err(Malformed("proof: it names no index").into()),
+        Some(index) if index.is_view() => Err(Rejection::UnfitView),
         Some(index) if !index.is_ready() => Err(Rejection::IndexNotReady),
         Some(index) if !part.lies_within(index, requirement) => Err(Rejection::OutsidePartialIndex),
         Some(index) => Ok(index),

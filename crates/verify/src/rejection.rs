@@ -62,6 +62,8 @@ pub enum Rejection {
     IndexNotReady,
     #[error("the proof is from a partial index, which may lack rows that the query asks for")]
     OutsidePartialIndex,
+    #[error("the proof is from a materialized view that cannot stand for the query")]
+    UnfitView,
     #[error("the proof splits an OR, but does not prove each side of it once")]
     BadSplit,
     #[error("the proof hides {hidden} row(s) that may belong in the answer")]

@@ -152,7 +152,7 @@ fn blind_indexes(table: &Table, owner: ColumnId) -> impl Iterator<Item = String>
     let shows_owner = move |index: &&Index| index.layout(Era::Live).slot(owner).is_some();
     let is_covered =
         move |index: &Index| table.indexes.iter().filter(shows_owner).any(|other| start(other) == start(index));
-    table.indexes.iter().skip(1).filter(move |index| !is_covered(index)).map(move |index| {
+    table.indexes.iter().skip(1).filter(move |index| !index.is_view() && !is_covered(index)).map(move |index| {
         let (index, owner) = (&index.name, name(table, owner));
         format!("Any member can put rows in the way of the others' searches of {index}. Add INCLUDE ({owner}) to it.")
     })

@@ -104,6 +104,22 @@ fn schema(change: &SchemaChange, catalogue: &Catalogue, later: &[SchemaEdit]) ->
             quoted_name(&table(id).name),
             index_definition(table(id), index)
         )],
+        SchemaEdit::CreateMaterializedView { table: id, view } => vec![
+            format!(
+                "Build the materialized view {}. Every server keeps these totals, and later writes take more work: {}",
+                quoted_name(&view.name),
+                spell::totals(table(id), &view.totals, view.condition.as_ref())
+            ),
+            format!(
+                "A query that names it means: {}",
+                troth_sql::without_comments(&view.query).unwrap_or_else(|_| view.query.clone())
+            ),
+        ],
+        SchemaEdit::DropMaterializedView { table: id, index } => vec![format!(
+            "Drop the materialized view {} of {}. Queries that use it may become far slower, or fail.",
+            quoted_name(&table(id).indexes[usize::from(*index)].name),
+            quoted_name(&table(id).name)
+        )],
         SchemaEdit::AddRule { table: id, rule } => vec![format!(
             "Add to {} the constraint {}: {}.{}",
             quoted_name(&table(id).name),

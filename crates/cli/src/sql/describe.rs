@@ -10,8 +10,11 @@ pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
         let columns: Vec<_> = table.declared().iter().map(|column| column.name.as_str()).collect();
         [table.name.clone(), columns.join(", ")]
     };
-    let views =
-        catalogue.annotations().views.iter().map(|view| [format!("{} (view)", view.name), view.columns.join(", ")]);
+    let views = catalogue.annotations().listed_views().map(|view| {
+        let mut kept = catalogue.tables().iter().flat_map(Table::materialized_views);
+        let kind = if kept.any(|(_, kept)| kept.name == view.name) { "materialized view" } else { "view" };
+        [format!("{} ({kind})", view.name), view.columns.join(", ")]
+    });
     print(["table", "columns"], declared_first(catalogue).map(row).chain(views))
 }
 
@@ -50,6 +53,8 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
             .ready_indexes()
             .map(|(_, index)| format!("{} ({}){}", index.name, key(table, index), condition(table, index))),
     )?;
+    let views = table.materialized_views().filter(|(_, view)| view.is_ready());
+    list("Materialized views", views.map(|(_, view)| format!("{} ({})", view.name, key(table, view))))?;
     list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables()))))?;
     let building = table.indexes.iter().filter(|index| !index.is_ready() && !index.is_dropped());
     let building = building.map(|index| format!("{} ({}){}", index.name, key(table, index), condition(table, index)));
@@ -71,14 +76,22 @@ fn declared_first(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {
     declared.into_iter().chain(system).chain(late)
 }
 
+/// For a materialized view, it is the query of all that validators keep.
 pub fn key(table: &Table, index: &Index) -> String {
+    if let Some(view) = index.materialized_view(table) {
+        return spell::totals(table, &view.totals, index.condition.as_ref());
+    }
     let declared = troth_sql::index_key_text(index, table);
     if declared.is_empty() { names(table, &table.primary_key) } else { declared }
 }
 
 /// What follows the key of a partial index. It is empty for any other.
 pub fn condition(table: &Table, index: &Index) -> String {
-    index.condition.as_ref().map_or(String::new(), |condition| format!(" WHERE {}", spell::condition(table, condition)))
+    index
+        .condition
+        .as_ref()
+        .filter(|_| !index.is_view())
+        .map_or(String::new(), |condition| format!(" WHERE {}", spell::condition(table, condition)))
 }
 
 /// `tables` are all those that the rule may refer to.

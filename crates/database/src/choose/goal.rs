@@ -55,7 +55,7 @@ impl<'a> Goal<'a> {
                 goal.add(part);
             }
         });
-        if let Some(Totals { group_by, measures }) = totals {
+        if let Some(Totals { group_by, measures, .. }) = totals {
             goal.totalled = set_of(group_by.iter().map(|by| by.column).chain(measures.iter().map(|one| one.column())));
         }
         let mut sorts = listing.iter().flat_map(|listing| listing.sorts).map(|sort| set_of([sort.column]));

@@ -51,7 +51,11 @@ pub fn most_memory_for(catalogue: &Catalogue, bytes: u64) -> u64 {
         HASH_BYTES + slots.iter().map(of_slot).sum::<usize>() + if has_text { KEY_BYTES_MAX } else { 8 * slots.len() }
     };
     let declared = catalogue.tables().iter().filter(|table| !table.is_system());
-    let indexes = declared.flat_map(|table| &table.indexes).filter(|index| !index.is_dropped());
+    let views = declared
+        .clone()
+        .flat_map(|table| table.materialized_views().flat_map(|(_, view)| view.materialized_view(table)));
+    let groups = Vec::from_iter(views.map(|view| view.groups));
+    let indexes = declared.chain(&groups).flat_map(|table| &table.indexes).filter(|index| !index.is_dropped());
     let layouts = indexes.flat_map(|index| [Era::Live, Era::History].map(|era| index.layout(era)));
     let label_bytes = layouts.map(label_bytes).fold(SYSTEM_LABEL_BYTES, usize::max);
     let segments = bytes / (WEIGHT_PER_SEGMENT_MIN * BYTES_PER_WEIGHT as u64);

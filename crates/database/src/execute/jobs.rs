@@ -1,4 +1,4 @@
-//! Building an index over a table's rows, and checking a new constraint against them, one step in each transaction.
+//! Building an index or a materialized view over a table's rows, and checking a new constraint against them, one step in each transaction.
 //!
 //! The steps are members' transactions, so fair shares and back-pressure pace them as they pace any write.
 
@@ -7,16 +7,19 @@ use super::{
     partial_build::{PartialBuild, StoredJob, cursor_at, oldest_first},
     rules,
     tables::Tables,
+    views,
     work::Work,
 };
 use crate::{price::Price, state::row_count};
 use std::{mem, sync::Arc};
 use troth_model::{
-    Catalogue, Cell, Condition, Era, Job, JobKind, JobStatus, Reason, SchemaChange, SchemaEdit, TableId, row,
+    Catalogue, Cell, Condition, Era, Job, JobKind, JobStatus, Malformed, Reason, SchemaChange, SchemaEdit, TableId, row,
 };
 
 /// How many bytes of rows a step reads at a time.
 const BATCH_BYTES: usize = 32 << 10;
+/// What a view's job pays for decoding a row and moving its cursor, even if the view leaves the row out.
+const VIEW_ROW_WORK: u64 = 1;
 
 /// Records the jobs that an enacted `change` begins, and cancels those whose index or constraint it drops.
 pub fn follow(tables: &mut Tables, change: &SchemaChange, after: &Catalogue) -> Result<(), Failure> {
@@ -31,6 +34,10 @@ pub fn follow(tables: &mut Tables, change: &SchemaChange, after: &Catalogue) -> 
             }
             SchemaEdit::DropIndex { table: id, index } => {
                 (&mut dropped, JobKind::Index, id, &table(id).indexes[usize::from(*index)].name)
+            }
+            SchemaEdit::CreateMaterializedView { table, view } => (&mut begun, JobKind::View, table, &view.name),
+            SchemaEdit::DropMaterializedView { table: id, index } => {
+                (&mut dropped, JobKind::View, id, &table(id).indexes[usize::from(*index)].name)
             }
             SchemaEdit::DropRules { table, name } => (&mut dropped, JobKind::Constraint, table, name),
             _ => continue,
@@ -79,6 +86,7 @@ pub fn advance(tables: &mut Tables) -> Result<(), Failure> {
     tables.meter.note_work(tables.parent.rules().job_step_work);
     let stepped = match job.kind {
         JobKind::Index => fill_index(tables, &mut job),
+        JobKind::View => fill_view(tables, &mut job),
         JobKind::Constraint => check_constraint(tables, &mut job),
     };
     (job.status, job.failure) = match stepped {
@@ -92,7 +100,7 @@ pub fn advance(tables: &mut Tables) -> Result<(), Failure> {
     store(tables, id, &job)?;
 
     // Nothing can reject the transaction from here on, so this needs no undoing.
-    if job.kind == JobKind::Index {
+    if job.kind.fills_tries() {
         tables.build = Some(PartialBuild::of(&job, schema)?);
     }
     if job.status != JobStatus::Pending {
@@ -108,6 +116,17 @@ fn fill_index(tables: &mut Tables, job: &mut Job) -> Result<JobStatus, Failure> 
     step(tables, job, &[Era::Live, Era::History], |tables, era, row, bytes| {
         tables.count_changed_row(table, bytes)?;
         tables.change_in(schema.trie_number(table, index, era), row, bytes, false)
+    })
+}
+
+fn fill_view(tables: &mut Tables, job: &mut Job) -> Result<JobStatus, Failure> {
+    let schema = tables.schema();
+    let PartialBuild { table, index, .. } = PartialBuild::of(job, schema)?;
+    let trie = schema.trie_number(table, index, Era::Live);
+    let view = schema.view_in(trie).ok_or(Malformed("job: it builds no view"))?;
+    step(tables, job, &[Era::Live], |tables, _, row, bytes| {
+        tables.work.charge(VIEW_ROW_WORK + schema.constraints(table).of_index_conditions.per_row(bytes.len()))?;
+        views::count_in(tables, trie, view, row, 1)
     })
 }
 

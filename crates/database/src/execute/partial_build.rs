@@ -6,7 +6,7 @@
 use super::{Failure, search::Search, work::Work};
 use crate::{State, price::Price, schema::Schema};
 use std::sync::Arc;
-use troth_model::{Cell, Era, IndexState, Job, JobKind, JobStatus, Key, Malformed, Table, TableId, TrieId, row};
+use troth_model::{Cell, Era, IndexState, Job, JobStatus, Key, Malformed, Table, TableId, TrieId, row};
 use troth_trie::{Shape, StoreError};
 
 /// The one index that is being filled. Any other unfinished index is empty.
@@ -62,7 +62,7 @@ impl State {
         let Some((job, _)) = oldest_first(&schema.shapes[trie].table, pending)?.into_iter().next() else {
             return Ok(None);
         };
-        Ok((job.kind == JobKind::Index).then(|| PartialBuild::of(&job, schema)).transpose()?)
+        Ok(job.kind.fills_tries().then(|| PartialBuild::of(&job, schema)).transpose()?)
     }
 
     /// Runs a search that nobody pays for, and that only the store can fail.

@@ -148,8 +148,10 @@ impl Search<'_> {
     }
 
     pub fn figure(self, Figure { condition, measure }: &Figure) -> Result<Tally, Failure> {
-        let (totals, layout) =
-            (Totals { group_by: Vec::new(), measures: Vec::from_iter(*measure) }, self.walk.shape().layout());
+        let (totals, layout) = (
+            Totals { group_by: Vec::new(), measures: Vec::from_iter(*measure), ..Totals::default() },
+            self.walk.shape().layout(),
+        );
         let table = &self.walk.shape().table;
         let needs_rows = condition.may_be_undefined();
         // It starts from a row of NULLs, which adds to no measure, and does not count that row.

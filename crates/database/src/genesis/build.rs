@@ -1,7 +1,7 @@
 //! The second half of a load. Each trie's runs are merged on one thread, while others build the trie from left to right.
 
 use super::{StateBuilderError, sizes::Sizes, sorter::Merge, spill::Spill};
-use crate::execute::rules;
+use crate::{execute::rules, schema::Schema};
 use std::{
     iter,
     sync::{Mutex, mpsc},
@@ -14,6 +14,7 @@ use troth_trie::{Bulk, Change, Root, Shape, Storage, StoreError, Usage};
 const TRIES_AT_ONCE: usize = 12;
 
 pub struct Build<'a> {
+    pub schema: &'a Schema,
     pub storage: &'a Storage,
     pub sizes: Sizes,
     /// How many rows the tries of the ready indexes will hold.
@@ -31,13 +32,13 @@ pub struct Progress {
 }
 
 impl Build<'_> {
-    pub fn all(&self, shapes: &[Shape], spills: Vec<Spill>) -> Result<Vec<Root>, StateBuilderError> {
-        let mut tries = shapes.iter().zip(spills);
+    pub fn all(&self, spills: Vec<Spill>) -> Result<Vec<Root>, StateBuilderError> {
+        let mut tries = spills.into_iter().enumerate();
         let mut roots = Vec::new();
-        while roots.len() < shapes.len() {
+        while roots.len() < self.schema.shapes.len() {
             let built = thread::scope(|scope| {
                 let group = tries.by_ref().take(TRIES_AT_ONCE);
-                let builds = Vec::from_iter(group.map(|(shape, spill)| scope.spawn(move || self.one(shape, spill))));
+                let builds = Vec::from_iter(group.map(|(trie, spill)| scope.spawn(move || self.one(trie, spill))));
                 Vec::from_iter(builds.into_iter().map(|build| build.join().expect("a build does not panic")))
             });
             roots.extend(built.into_iter().collect::<Result<Vec<_>, _>>()?);
@@ -45,8 +46,10 @@ impl Build<'_> {
         Ok(roots)
     }
 
-    pub fn one(&self, shape: &Shape, mut spill: Spill) -> Result<Root, StateBuilderError> {
-        let mut merge = Merge::new(shape, spill.take_runs())?;
+    pub fn one(&self, trie: usize, mut spill: Spill) -> Result<Root, StateBuilderError> {
+        let shape = &self.schema.shapes[trie];
+        let view = self.schema.view_in(trie);
+        let mut merge = Merge::new(shape, view, spill.take_runs())?;
         let chunks = iter::from_fn(move || {
             Some(merge.next_chunk(self.sizes.chunk_bytes)).filter(|chunk| !chunk.as_ref().is_ok_and(Vec::is_empty))
         });
@@ -60,7 +63,7 @@ impl Build<'_> {
                 // Only a primary key can repeat: every other key ends in it.
                 check_distinct(shape, &last_key, &chunk)?;
                 last_key = chunk.last().map(|(key, _)| key.clone()).unwrap_or_default();
-                let entries = chunk.len() as u64;
+                let entries = if view.is_some() { 0 } else { chunk.len() as u64 };
                 let before = bulk.usage();
                 bulk.append(chunk)?;
                 if self.is_short_of_memory(bulk.usage().memory_bytes().saturating_sub(before.memory_bytes())) {
@@ -87,7 +90,7 @@ impl Build<'_> {
         let available_bytes = self.sizes.budget.server_bytes;
         if progress.memory_bytes > available_bytes {
             // The server could not open this state. The error says what all of it needs, and not only the part that is built.
-            let parts = (self.entries as f64 / progress.entries as f64).max(1.0);
+            let parts = (self.entries as f64 / progress.entries.max(1) as f64).max(1.0);
             let needed_bytes = (progress.memory_bytes as f64 * parts).ceil() as u64;
             return Err(StoreError::TooLittleMemory { needed_bytes, available_bytes });
         }

@@ -34,7 +34,7 @@ pub struct Runs {
     pub by_trie: Vec<Spill>,
     /// One for each table.
     pub samples: Vec<Sample>,
-    /// How many rows all the tries will hold.
+    /// How many rows the tries of all indexes will hold.
     pub entries: u64,
 }
 
@@ -105,12 +105,10 @@ impl Batch {
         let rows = Vec::from_iter(self.rows.iter().map(|eras| eras.each_ref().map(Packed::slices)));
         // One index at a time, so that memory does not grow with their number.
         let sort = || {
-            let tries = schema.shapes.iter().zip(&mut runs.by_trie);
-            tries.filter(|(shape, _)| shape.index().is_ready()).try_for_each(|(shape, spill)| {
+            let tries = schema.shapes.iter().zip(&mut runs.by_trie).enumerate();
+            tries.filter(|(_, (shape, _))| shape.index().is_ready()).try_for_each(|(trie, (shape, spill))| {
                 let rows = &rows[usize::from(shape.id.table.0)][shape.id.era as usize];
-                let sorted = sorter::sort(shape, rows)?;
-                runs.entries += sorted.len() as u64;
-                Ok::<_, StateBuilderError>(spill.add_run(&sorted, to)?)
+                sorter::add_run(schema, trie, rows, spill, to).map(|entries| runs.entries += entries)
             })
         };
         let sample = || {

@@ -29,7 +29,7 @@ pub fn with_unfinished_index(state: State, build: &Build, scratch: &Path) -> Res
                 let rows = state.read_freely(primary, |search| search.rows_after(&key, READ_BYTES))?;
                 is_whole = rows.is_empty();
                 for bytes in rows {
-                    let row = row::decode(&shape.table, &bytes).map_err(StoreError::from)?;
+                    let row = row::decode(&schema.shapes[primary].table, &bytes).map_err(StoreError::from)?;
                     is_whole = !partial.covers(shape, &row);
                     if is_whole {
                         break;
@@ -40,9 +40,9 @@ pub fn with_unfinished_index(state: State, build: &Build, scratch: &Path) -> Res
                 }
             }
             let rows = Vec::from_iter(batch.iter().map(|bytes| &bytes[..]));
-            spill.add_run(&sorter::sort(shape, &rows)?, to)?;
+            sorter::add_run(schema, trie, &rows, &mut spill, to)?;
         }
-        roots[trie] = build.one(shape, spill)?;
+        roots[trie] = build.one(trie, spill)?;
     }
     Ok(State::new(state.height(), schema.clone(), state.0.storage.clone(), roots, 0))
 }

@@ -1,5 +1,7 @@
 //! Proving one piece of a scan: choose an index, decide how far the piece goes, and prune by the one rule.
 
+mod view;
+
 use super::{
     Budget, ProveError,
     frontier::Survey,
@@ -42,6 +44,9 @@ impl<'a> Piece<'a> {
         let size = scan.size().max(32);
         let budget = Budget { nodes: self.nodes_max.min(budget.nodes * 32 / size), bytes: budget.bytes * 32 / size };
 
+        if let Some(rows) = self.prove_by_view(table, budget, out)? {
+            return Ok(rows);
+        }
         let roomy = Budget { nodes: utmost.nodes.min(2 * budget.nodes), bytes: utmost.bytes.min(2 * budget.bytes) };
 
         // A split is tried first if it promises less. If its parts turn out too large, one index proves it all.
@@ -139,6 +144,7 @@ impl<'a> Piece<'a> {
         let index = if plan.split.is_some() { Split::INDEX } else { plan.parts[0].index };
         wire::put(out, &PieceHead { index, end: self.requirement.end.clone(), last });
         plan.split.iter().for_each(|split| split.write(out));
+        plan.is_narrowed.iter().for_each(|is_narrowed| wire::put(out, is_narrowed));
         let mut left = Budget { bytes: start + budget.bytes, ..budget };
         for (n, trie) in tries.iter().enumerate() {
             let (writer, gathered) = (ProofWriter::new(trie.layout, out), self.gathers.then_some(&mut gathered));

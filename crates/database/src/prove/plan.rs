@@ -29,11 +29,21 @@ pub struct Plan {
     pub split: Option<Split>,
     /// The first has the most rows.
     pub parts: Vec<Part>,
+    /// Present if the only part is a materialized view. It says whether the proof is narrowed to the groups that are wanted.
+    pub is_narrowed: Option<bool>,
 }
 
 impl Plan {
     pub fn whole(index: u8) -> Self {
-        Self { split: None, parts: vec![Part::whole(index)] }
+        Self { split: None, parts: vec![Part::whole(index)], is_narrowed: None }
+    }
+
+    /// Whether one index seems to prove the whole scan in at most `bytes_max`.
+    pub fn is_within(state: &State, requirement: &Requirement, bytes_max: usize) -> Result<bool, StoreError> {
+        let row_bytes = quote::usual_row_bytes(state, requirement.scan.table)?;
+        let nodes_left = NODES_MAX * 32 / requirement.scan.size().max(32);
+        let mut planner = Planner { state, requirement: requirement.clone(), cursors: &[], row_bytes, nodes_left };
+        Ok(planner.cheapest(Part::whole(0), bytes_max as f64)?.is_some() && planner.nodes_left > 0)
     }
 
     /// The scan's table exists. Every page of a split scan repeats all parts but the first, so those may take only
@@ -67,7 +77,7 @@ impl Plan {
                 && planner.nodes_left > 0
             {
                 let parts = split.parts_of(&scan.condition).expect("the sides hold each alternative once");
-                (best, best_bytes) = (Self { split: Some(split), parts }, bytes);
+                (best, best_bytes) = (Self { split: Some(split), parts, is_narrowed: None }, bytes);
             }
         }
         planner.nodes_left = nodes_max;

@@ -1,12 +1,12 @@
 //! Finding the rows of an index in that of the primary key, for a range that no peer can supply.
 //!
 //! That is so if the index was half built at the snapshot's height, if it has been dropped since, or if a hostile writer has
-//! made its paths too long for a chunk.
+//! made its paths too long for a chunk. A materialized view is never copied, since it keeps no history.
 
 use super::{IndexRange, changes::Changes};
-use crate::State;
+use crate::{State, views};
 use troth_model::{Cell, Era, row};
-use troth_trie::{Node, Opened, StoreError, Walk};
+use troth_trie::StoreError;
 
 const BATCH_BYTES: usize = 32 << 20;
 /// About what a row takes in a batch and as a change, beyond its own bytes.
@@ -31,8 +31,7 @@ pub fn changes(
         let primary = state.0.schema.trie_number(shape.id.table, 0, era);
         let shape = &state.0.schema.shapes[state.0.schema.trie_number(shape.id.table, shape.id.index, era)];
         let holds = |row: &[Cell]| shape.index().holds(row) && partial.iter().all(|build| build.covers(shape, row));
-        let Some(top) = state.0.roots[primary].node() else { continue };
-        visit_rows(&state.walk(primary), top, &mut |bytes| {
+        state.visit_rows(primary, &|_| Ok(true), &mut |bytes| {
             if holds(&row::decode(&shape.table, bytes)?) {
                 batch.push(bytes.to_vec());
                 batch_bytes += BYTES_PER_ROW + bytes.len();
@@ -47,16 +46,18 @@ pub fn changes(
     merge_batch(batch)
 }
 
-/// It releases each segment before it opens the next.
-fn visit_rows(
-    walk: &Walk,
-    top: Node,
-    visit: &mut impl FnMut(&[u8]) -> Result<(), StoreError>,
-) -> Result<(), StoreError> {
-    walk.detour(|walk| match walk.open(top)? {
-        Opened::Branch { left, right } if top.interior_bit().is_some() => {
-            visit_rows(walk, left, visit).and_then(|()| visit_rows(walk, right, visit))
-        }
-        _ => walk.visit_all(top, |_, row| row.map_or(Ok(()), &mut *visit)),
-    })
+/// Returns `state` with the materialized view of `range` brought up to date. It takes from `missing` the other views of that table
+/// that lack the same heights, and does them in the same pass.
+pub fn views(state: &State, range: &IndexRange, missing: &mut Vec<IndexRange>) -> Result<State, StoreError> {
+    let schema = &state.0.schema;
+    let table = schema.shapes[range.trie()].id.table;
+    let is_alike = |other: &mut IndexRange| {
+        other.after == range.after && schema.views(table).iter().any(|(trie, _)| *trie == other.trie())
+    };
+    let tries = Vec::from_iter(missing.extract_if(.., is_alike).map(|other| other.trie()).chain([range.trie()]));
+    let mut roots = state.0.roots.clone();
+    views::derive(state, &tries, range.after, |trie, groups| {
+        groups.add_to(state, trie, &roots[trie]).map(|root| roots[trie] = root)
+    })?;
+    Ok(State::new(state.height(), schema.clone(), state.0.storage.clone(), roots, 0))
 }

@@ -65,9 +65,11 @@ impl IndexRange {
 }
 
 /// Whether a later state of the trie's index tells what it held under `catalogue`. That takes an index that had all its rows, and
-/// whose rows keep their positions. SQL cannot order an index by `_until`, but a catalogue can.
+/// whose rows keep their positions. SQL cannot order an index by `_until`, but a catalogue can. A materialized view keeps no versions.
 pub(super) fn can_be_copied(catalogue: &Catalogue, id: TrieId) -> bool {
     let table = &catalogue.tables()[usize::from(id.table.0)];
     let index = &table.indexes[usize::from(id.index)];
-    index.is_ready() && index.key(table).is_some_and(|key| key.columns().all(|column| column != ColumnId::UNTIL))
+    index.is_ready()
+        && !index.is_view()
+        && index.key(table).is_some_and(|key| key.columns().all(|column| column != ColumnId::UNTIL))
 }

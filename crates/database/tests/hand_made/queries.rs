@@ -38,6 +38,6 @@ impl Generator {
             column: generator.column(),
             bucket: if generator.one_in(3) { Bucket::Period(generator.period()) } else { Bucket::Value },
         };
-        Totals { group_by: self.many(2, grouping), measures: self.many(2, Self::measure) }
+        Totals { group_by: self.many(2, grouping), measures: self.many(2, Self::measure), ..Totals::default() }
     }
 }

@@ -1,13 +1,58 @@
 //! Counts, sums and extremes of groups of rows, from the rows themselves or from a summary of them.
 
-use crate::{Cell, ColumnId, Layout, Period, Summary, Value, row};
+use crate::{Cell, ColumnId, Comparison, Layout, Period, Rows, Summary, Value, row, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
+
+/// Stands for `Some` before totals that do not want all groups. Servers that lack rules 4 cannot read it.
+const NARROWED_TAG: u8 = 144;
 
 /// What to add up. The number of rows in each group always comes too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Totals {
     pub group_by: Vec<Grouping>,
     pub measures: Vec<Measure>,
+    /// It is encoded with the scan.
+    #[borsh(skip)]
+    pub wanted: Wanted,
+}
+
+/// Which groups the client needs. This is a permission for a proof from a materialized view, and any other proof shows them all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Wanted {
+    #[default]
+    All,
+    /// The values of the grouping at this place need only be counted. See [`Group::distinct`].
+    Distinct(u8),
+    /// The `first` of the groups that meet every comparison in `having`. Both number a group's values as if it were a row of its
+    /// keys, its number of rows and its measures.
+    Some { having: Vec<(ColumnId, Comparison, i64)>, first: Rows },
+}
+
+/// Encodes the totals of a scan. Unless they are narrowed, the bytes are those of any `Option`.
+pub(super) fn write(totals: &Option<Totals>, writer: &mut impl io::Write) -> io::Result<()> {
+    match totals {
+        Some(totals) if !matches!(totals.wanted, Wanted::All) => write_narrowed(totals, writer),
+        _ => totals.serialize(writer),
+    }
+}
+
+/// It stays a function so that crates/wasm/deferred.txt can name it.
+#[inline(never)]
+fn write_narrowed(totals: &Totals, writer: &mut impl io::Write) -> io::Result<()> {
+    (NARROWED_TAG, totals, &totals.wanted).serialize(writer)
+}
+
+pub(super) fn read(reader: &mut impl io::Read) -> io::Result<Option<Totals>> {
+    match u8::deserialize_reader(reader)? {
+        0 => Ok(None),
+        1 => Totals::deserialize_reader(reader).map(Some),
+        NARROWED_TAG => match BorshDeserialize::deserialize_reader(reader)? {
+            (_, Wanted::All) => Err(wire::invalid()),
+            (totals, wanted) => Ok(Some(Totals { wanted, ..totals })),
+        },
+        _ => Err(wire::invalid()),
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +86,8 @@ pub enum Measure {
 pub struct Group {
     pub rows: u64,
     pub tallies: Vec<Tally>,
+    /// Under [`Wanted::Distinct`], a group may stand for so many that differ only in one key, which is then NULL. It is 0 otherwise.
+    pub distinct: u64,
 }
 
 /// A measure of some rows. A sum or an extreme of nothing but NULLs is NULL.
@@ -56,13 +103,17 @@ impl Totals {
     /// Roughly how many comparisons and measures it takes at each node.
     pub fn size(&self) -> usize {
         let edges = |by: &Grouping| if let Bucket::Band(edges) = &by.bucket { edges.len() } else { 0 };
-        self.group_by.iter().map(|by| 1 + edges(by)).sum::<usize>() + self.measures.len()
+        let narrowing = match &self.wanted {
+            Wanted::Some { having, first } => 8 * having.len() + 2 * first.order.0.len(),
+            _ => 0,
+        };
+        self.group_by.iter().map(|by| 1 + edges(by)).sum::<usize>() + self.measures.len() + narrowing
     }
 
     /// The group that `row` belongs to, and what it adds.
     pub fn of_row(&self, row: &[Cell]) -> (Vec<Value>, Group) {
         let tallies = self.measures.iter().map(|measure| measure.of_row(row)).collect();
-        (self.key_of(row), Group { rows: 1, tallies })
+        (self.key_of(row), Group { rows: 1, tallies, distinct: 0 })
     }
 
     pub fn key_of(&self, row: &[Cell]) -> Vec<Value> {
@@ -86,12 +137,13 @@ impl Totals {
     pub fn of_summary(&self, layout: &Layout, summary: &Summary) -> Option<(Vec<Value>, Group)> {
         let key = self.group_by.iter().map(|by| by.of_summary(summary).map(Cell::to_value)).collect::<Option<_>>()?;
         let tallies = self.measures.iter().map(|measure| measure.of_summary(layout, summary)).collect::<Option<_>>()?;
-        Some((key, Group { rows: summary.count, tallies }))
+        Some((key, Group { rows: summary.count, tallies, distinct: 0 }))
     }
 }
 
 impl Grouping {
-    fn of<'a>(&self, cell: Cell<'a>) -> Cell<'a> {
+    /// The key of the bucket that holds `cell`.
+    pub(crate) fn of<'a>(&self, cell: Cell<'a>) -> Cell<'a> {
         match (&self.bucket, cell) {
             (Bucket::Period(period), Cell::Int(seconds)) => Cell::Int(period.start(seconds)),
             (Bucket::PrecisePeriod(period, precision), Cell::Int(n)) => {

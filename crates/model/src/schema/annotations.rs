@@ -27,7 +27,18 @@ impl Annotations {
     }
 
     pub fn view(&self, name: &str) -> Option<&View> {
-        self.views.iter().find(|view| view.name == name)
+        self.listed_views().find(|view| view.name == name)
+    }
+
+    /// The views that have not been dropped.
+    pub fn listed_views(&self) -> impl Iterator<Item = &View> {
+        self.views.iter().filter(|view| !view.name.is_empty())
+    }
+
+    /// Takes its name and its comments from a view. It keeps its id and its query, which later views may use.
+    pub fn drop_view(&mut self, name: &str) {
+        self.views.iter_mut().filter(|view| view.name == name).for_each(|view| view.name.clear());
+        self.comments.retain(|comment| comment.relation != name);
     }
 
     pub fn comment(&self, relation: &str, column: Option<&str>) -> Option<&str> {

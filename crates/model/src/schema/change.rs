@@ -4,10 +4,10 @@
 //! A state sync applies the enacted changes again to find the catalogue of a past height, so what [`SchemaChange::apply`] does
 //! is part of the rules.
 
-use super::declarable::{can_gain_index, can_gain_rule, is_declarable, is_declarable_column};
+use super::declarable::{can_gain_index, can_gain_rule, can_gain_view, is_declarable, is_declarable_column};
 use crate::{
-    Catalogue, Column, Hash, Index, IndexState, Reason, Rule, RuleKind, Table, TableId, Type, Value, reason::Name,
-    system, wire,
+    Binding, Catalogue, Column, DeclaredView, Hash, Index, IndexState, Reason, Rule, RuleKind, Table, TableId, Type,
+    Value, View, reason::Name, system, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
@@ -61,6 +61,16 @@ pub enum SchemaEdit {
         enumeration: String,
         label: String,
     } = 6,
+    /// A job fills it, even if its table is new.
+    CreateMaterializedView {
+        table: TableId,
+        view: DeclaredView,
+    } = 144,
+    /// `index` is its place among the table's indexes.
+    DropMaterializedView {
+        table: TableId,
+        index: u8,
+    } = 145,
 }
 
 /// A table is encoded without the conditions of its indexes, so those follow it.
@@ -94,6 +104,7 @@ impl SchemaChange {
             return Err(Reason::SchemaHasChanged);
         }
         let mut tables = self.tables_with_labels(catalogue.tables())?;
+        let mut annotations = catalogue.annotations().clone();
         let mut added_rules = BTreeSet::new();
         for (number, edit) in (1..).zip(&self.edits) {
             let invalid = || Reason::InvalidSchemaEdit { number };
@@ -107,8 +118,11 @@ impl SchemaChange {
                     table.ok_or_else(invalid)?.add_column(column.clone());
                 }
                 SchemaEdit::DropIndex { table, index } => {
-                    let has_index =
-                        |old: &Table| old.indexes.get(usize::from(*index)).is_some_and(|index| !index.is_dropped());
+                    let has_index = |old: &Table| {
+                        old.indexes
+                            .get(usize::from(*index))
+                            .is_some_and(|index| !index.is_dropped() && !index.is_view())
+                    };
                     catalogue.table(*table).filter(|old| has_index(old)).ok_or_else(invalid)?;
                     drop_index(declared(&mut tables, *table).ok_or_else(invalid)?, usize::from(*index))?;
                 }
@@ -139,6 +153,30 @@ impl SchemaChange {
                     declared(&mut tables, *id).ok_or_else(invalid)?.drop_rules(name);
                 }
                 SchemaEdit::AddLabel { .. } => {}
+                SchemaEdit::CreateMaterializedView { table, view } => {
+                    let DeclaredView { name, totals, condition, columns, query } = view;
+                    let table = declared(&mut tables, *table)
+                        .filter(|table| catalogue.rules().has_materialized_views && can_gain_view(table, view));
+                    table.ok_or_else(invalid)?.add_materialized_view(name, totals, condition.clone()).state =
+                        IndexState::Building;
+                    if annotations.view(name).is_some() {
+                        return Err(Reason::NameTaken { name: Name::new(name) });
+                    }
+                    let seen = (0..).map(TableId).zip(&tables).map(|(id, table)| (id, table, table.columns.len()));
+                    let binding = Binding::new(catalogue.rules().dialect_of_views, query, seen, &annotations.views);
+                    annotations.views.push(View::new(name, columns.clone(), query, Some(&binding)));
+                }
+                SchemaEdit::DropMaterializedView { table, index } => {
+                    let is_old = |old: &&Table| old.materialized_views().any(|(place, _)| place == *index);
+                    catalogue.table(*table).filter(is_old).ok_or_else(invalid)?;
+                    let view = &mut tables[usize::from(table.0)].indexes[usize::from(*index)];
+                    // Its name may be another view's by now.
+                    if view.is_dropped() {
+                        return Err(invalid());
+                    }
+                    view.state = IndexState::Dropped;
+                    annotations.drop_view(&view.name);
+                }
             }
         }
         // Tables may refer to each other, so they are checked once all are there.
@@ -154,13 +192,13 @@ impl SchemaChange {
             }
         }
         check_new_names(catalogue.tables(), &tables)?;
-        if let Some(view) = tables.iter().find_map(|table| catalogue.annotations().view(&table.name)) {
+        if let Some(view) = tables.iter().find_map(|table| annotations.view(&table.name)) {
             return Err(Reason::NameTaken { name: Name::new(&view.name) });
         }
         if tables.len() > Catalogue::TABLES_MAX.max(catalogue.tables().len()) {
             return Err(Reason::SchemaTooLarge);
         }
-        catalogue.evolve(catalogue.rules(), tables).map_err(|_| Reason::SchemaTooLarge)
+        catalogue.evolve_with(catalogue.rules(), tables, annotations).map_err(|_| Reason::SchemaTooLarge)
     }
 
     /// The `tables`, with the added labels in every column of their enumerations.

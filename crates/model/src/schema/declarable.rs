@@ -4,8 +4,8 @@
 //! who approve a new table are not shown those details. So a proposer who made them up could stop every server.
 
 use crate::{
-    Catalogue, Column, ColumnId, Condition, Derived, Era, Expression, Index, KeyPart, Measure, Rule, RuleKind, Table,
-    Term, Type, Value,
+    Catalogue, Column, ColumnId, Condition, DeclaredView, Derived, Era, Expression, Index, KeyPart, MaterializedView,
+    Measure, Rule, RuleKind, Table, Term, Type, Value, system,
 };
 use std::collections::BTreeSet;
 
@@ -35,6 +35,16 @@ pub fn can_gain_index(table: &Table, index: &Index) -> bool {
         && index.name.len() <= JOB_NAME_BYTES_MAX
         && add_rebuilt(&mut bare, index).is_some()
         && bare.indexes[0] == *index
+}
+
+/// Whether `table` may be given a materialized view.
+pub fn can_gain_view(table: &Table, DeclaredView { name, totals, condition, columns, query }: &DeclaredView) -> bool {
+    table.indexes.len() < Catalogue::INDEXES_MAX
+        && is_name(name)
+        && !name.starts_with(system::PREFIX)
+        && columns.iter().chain([query]).all(|text| is_text(text))
+        && condition.iter().all(|condition| Index::may_have(condition) && is_well_typed(condition, &table.columns))
+        && MaterializedView::check(table, totals, condition.as_ref().unwrap_or(&Condition::TRUE)).is_ok()
 }
 
 /// Whether `rule` is one that `table` may have been given. `tables` are all those of the new catalogue.

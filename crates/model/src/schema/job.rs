@@ -19,7 +19,7 @@ pub struct Job {
     pub table: String,
     /// It is `None` under rules 2 and 3, where a table's name cannot change.
     pub table_id: Option<TableId>,
-    /// The name of the index or the constraint.
+    /// The name of the index, the constraint or the view.
     pub name: String,
     pub status: JobStatus,
     pub rows_done: i64,
@@ -36,6 +36,15 @@ pub struct Job {
 pub enum JobKind {
     Index,
     Constraint,
+    /// A materialized view.
+    View,
+}
+
+impl JobKind {
+    /// Whether the job fills the tries of one of its table's [`Table::indexes`].
+    pub fn fills_tries(self) -> bool {
+        self != Self::Constraint
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::EnumString)]
@@ -132,11 +141,15 @@ impl Job {
     pub fn conclude(&self, catalogue: &Catalogue) -> Result<Catalogue, Malformed> {
         let is_done = self.status == JobStatus::Done;
         let mut tables = catalogue.tables().to_vec();
+        let mut annotations = catalogue.annotations().clone();
         let table = &mut tables[usize::from(self.table_in(catalogue)?.0.0)];
         match self.kind {
-            JobKind::Index => {
+            JobKind::Index | JobKind::View => {
                 let place = usize::from(self.index_in(table)?);
                 table.indexes[place].state = if is_done { IndexState::Ready } else { IndexState::Dropped };
+                if self.kind == JobKind::View && !is_done {
+                    annotations.drop_view(&self.name);
+                }
             }
             JobKind::Constraint => {
                 let is_unique =
@@ -151,6 +164,6 @@ impl Job {
                 }
             }
         }
-        catalogue.evolve(catalogue.rules(), tables).map_err(|_| Malformed("catalogue after a job"))
+        catalogue.evolve_with(catalogue.rules(), tables, annotations).map_err(|_| Malformed("catalogue after a job"))
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     Alphabet, Balance, Case, Cell, Condition, Derived, Era, Folding, Key, KeyPart, Layout, Role, Rules, Slot, TableId,
-    Term, Type, Value, sorting, wire,
+    Term, Totals, Type, Value, sorting, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -66,6 +66,9 @@ pub struct Index {
     /// A partial index holds only the rows of which this is true. It is encoded in the trailer too.
     #[borsh(skip)]
     pub condition: Option<Condition>,
+    /// The encoded totals, if this is a [`crate::MaterializedView`]. It then has no key or layout here. This is in the trailer too.
+    #[borsh(skip)]
+    pub(super) view: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -177,7 +180,21 @@ impl Table {
             history,
             state: IndexState::Ready,
             condition: None,
+            view: None,
         });
+    }
+
+    /// Adds a materialized view that has passed [`crate::MaterializedView::check`], and returns it.
+    pub fn add_materialized_view(&mut self, name: &str, totals: &Totals, condition: Option<Condition>) -> &mut Index {
+        self.indexes.push_mut(Index {
+            name: name.into(),
+            key: wire::encode(&Vec::<KeyPart>::new()),
+            live: Layout { slots: Vec::new() },
+            history: Layout { slots: Vec::new() },
+            state: IndexState::Ready,
+            condition,
+            view: Some(wire::encode(totals)),
+        })
     }
 
     /// The same, for an index that holds only the rows that meet `condition`. It summarises the columns of that too, so that
@@ -231,7 +248,12 @@ impl Table {
 
     /// The indexes that may be searched, each with its place among all of the table's. The primary index is the first.
     pub fn ready_indexes(&self) -> impl Iterator<Item = (u8, &Index)> {
-        (0..).zip(&self.indexes).filter(|(_, index)| index.is_ready())
+        (0..).zip(&self.indexes).filter(|(_, index)| index.is_ready() && !index.is_view())
+    }
+
+    /// The materialized views that have not been dropped, each with its place among the table's indexes.
+    pub fn materialized_views(&self) -> impl Iterator<Item = (u8, &Index)> {
+        (0..).zip(&self.indexes).filter(|(_, index)| index.is_view() && !index.is_dropped())
     }
 
     /// Whether `rule` needs no index, or one that it needs is ready.
@@ -384,12 +406,19 @@ impl Index {
         let first = Vec::from_iter(self.key(table).iter().flat_map(Key::parts).take(leading.len()));
         self.condition.is_none()
             && !self.is_dropped()
+            && !self.is_view()
             && leading.iter().all(|&column| first.contains(&KeyPart::One(Term::Column(column))))
             && summarised.iter().all(|&column| self.live.slot(column).is_some())
     }
 
     pub fn is_ready(&self) -> bool {
         self.state == IndexState::Ready
+    }
+
+    /// Whether it is a materialized view, whose trie holds groups and not the table's rows.
+    #[inline]
+    pub fn is_view(&self) -> bool {
+        self.view.is_some()
     }
 
     pub fn is_dropped(&self) -> bool {

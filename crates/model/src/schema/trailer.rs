@@ -29,12 +29,14 @@ enum Attribute {
     UncheckedRules(Vec<Rule>) = 1,
     /// [`Table::roles`]. Only a primary index has this too.
     Roles(Vec<(Option<ColumnId>, Role)>) = 80,
+    /// The encoded totals of a materialized view, which is never a primary index.
+    View(Vec<u8>) = 144,
 }
 
 pub fn entries(tables: &[Table], creation_order: &[IndexId]) -> Vec<Entry> {
     let entry = |&(table, index): &IndexId| {
         let Table { indexes, unchecked_rules, roles, .. } = &tables[usize::from(table.0)];
-        let Index { state, condition, .. } = &indexes[usize::from(index)];
+        let Index { state, condition, view, .. } = &indexes[usize::from(index)];
         let mut attributes = Vec::from_iter(condition.clone().map(Attribute::Condition));
         if index == 0 && !unchecked_rules.is_empty() {
             attributes.push(Attribute::UncheckedRules(unchecked_rules.clone()));
@@ -42,6 +44,7 @@ pub fn entries(tables: &[Table], creation_order: &[IndexId]) -> Vec<Entry> {
         if index == 0 && !roles.is_empty() {
             attributes.push(Attribute::Roles(roles.clone()));
         }
+        attributes.extend(view.clone().map(Attribute::View));
         Entry { table, index, state: *state, attributes }
     };
     creation_order.iter().map(entry).collect()
@@ -65,10 +68,16 @@ pub fn read(
         let table = tables.get_mut(usize::from(entry.table.0)).ok_or(UNSOUND)?;
         let next = &mut next_indexes[usize::from(entry.table.0)];
         let mut condition = None;
+        let mut view = None;
         for attribute in entry.attributes {
             let is_for_table = entry.index == 0 && table.roles.is_empty();
             match attribute {
-                Attribute::Condition(read) if condition.is_none() && Index::may_have(&read) => condition = Some(read),
+                Attribute::Condition(read) if condition.is_none() && view.is_none() && Index::may_have(&read) => {
+                    condition = Some(read)
+                }
+                Attribute::View(read) if view.is_none() && entry.index != 0 && rules.has_materialized_views => {
+                    view = Some(read)
+                }
                 Attribute::UncheckedRules(read)
                     if is_for_table && table.unchecked_rules.is_empty() && !read.is_empty() =>
                 {
@@ -85,7 +94,7 @@ pub fn read(
             return Err(UNSOUND);
         }
         let index = table.indexes.get_mut(usize::from(entry.index)).ok_or(UNSOUND)?;
-        (index.state, index.condition) = (entry.state, condition);
+        (index.state, index.condition, index.view) = (entry.state, condition, view);
         *next += 1;
         *place = (entry.table, entry.index);
     }

@@ -106,6 +106,9 @@ impl Change {
         change.edits.iter().any(|edit| match edit {
             SchemaEdit::CreateTable { table, .. } => table.all_rules().any(|rule| rule.kind.is_newer_than(rules)),
             SchemaEdit::AddRule { rule, .. } => rule.kind.is_newer_than(rules),
+            SchemaEdit::CreateMaterializedView { .. } | SchemaEdit::DropMaterializedView { .. } => {
+                !rules.has_materialized_views
+            }
             _ => false,
         })
     }

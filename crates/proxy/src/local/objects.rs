@@ -90,7 +90,7 @@ impl<'a> Objects<'a> {
                 }
             }
         }
-        catalogue.annotations().views.iter().for_each(|view| objects.add_view(view, catalogue));
+        catalogue.annotations().listed_views().for_each(|view| objects.add_view(view, catalogue));
         objects
     }
 

@@ -22,7 +22,7 @@ pub fn all() -> Vec<Input> {
         let after = vec![Cursor { order: order.clone(), position: vec![Value::Int(1 << 40), Value::Null] }];
         let page =
             Scan { after, rows: Some(Rows { order, limit: Some(100) }), ..Scan::new(table(), condition.clone()) };
-        let totals = Some(Totals { group_by: Vec::new(), measures: vec![Measure::Max(AMOUNT)] });
+        let totals = Some(Totals { group_by: Vec::new(), measures: vec![Measure::Max(AMOUNT)], ..Totals::default() });
         let links = vec![Link { column: AMOUNT, source: 0, source_column: ID }];
         let total = Scan { totals, ..Scan::new(table(), condition.clone()) };
         for scans in [vec![page.clone()], vec![total.clone()], vec![page, Scan { links, ..total }]] {

@@ -5,19 +5,19 @@ use troth_model::{Catalogue, View};
 use super::Binder;
 use crate::error::{Checked, ErrorKind, Mistake, Span, one_of};
 use crate::syntax::{Name, Select, Statement};
-use crate::{Dialect, grammar};
+use crate::{Dialect, Plan, grammar};
 
-/// The names of the columns of a view that is made of `query`.
-pub fn columns_of_view(binder: Binder, query: &str, catalogue: &Catalogue) -> Checked<Vec<String>> {
+/// The names of the columns of a view that is made of `query`, and its plan.
+pub fn declared_view(binder: Binder, query: &str, catalogue: &Catalogue) -> Checked<(Vec<String>, Plan)> {
     let select = parse(Dialect::of_planner(catalogue.rules().dialect_of_views.into()), query)?;
     let plan = Binder { all_tables: catalogue.tables(), ..binder }.select(&select, catalogue)?;
-    let names = Vec::from_iter(plan.headings.into_iter().map(|heading| heading.name));
+    let names = Vec::from_iter(plan.headings.iter().map(|heading| heading.name.clone()));
     match names.iter().enumerate().find(|(n, name)| names[..*n].contains(name)) {
         Some((_, name)) => Err(select
             .span
             .mistake(format!("two columns are called `{name}`"), "rename one with AS")
             .of(ErrorKind::DuplicateColumn)),
-        None => Ok(names),
+        None => Ok((names, plan)),
     }
 }
 

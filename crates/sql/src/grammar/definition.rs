@@ -16,9 +16,9 @@ use crate::syntax::{
 };
 
 pub fn definition(input: &mut Input) -> Parsed<Definition> {
-    let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration, view));
+    let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration, view, materialized_view));
     alt((
-        preceded("create", need(kinds, "TABLE, INDEX, TYPE or VIEW")),
+        preceded("create", need(kinds, "TABLE, INDEX, TYPE, VIEW or MATERIALIZED VIEW")),
         alt((new_columns, alter, revoke)).map(Definition::Alter),
         comment,
     ))
@@ -33,15 +33,22 @@ pub fn proposed(input: &mut Input, statements: &mut SchemaStatements) -> Parsed<
             alteration(input, &table, statements)?;
         }
     } else if opt::<_, _, Stop, _>(("drop", "index", opt("concurrently"))).parse_next(input)?.is_some() {
-        let if_exists = opt(("if", symbol("EXISTS"))).parse_next(input)?.is_some();
-        let names = list(preceded(opt(super::schema), need(name, "an index's name"))).parse_next(input)?;
-        statements.dropped_indexes.extend(names.into_iter().map(|name| DropIndex { name, if_exists }));
+        statements.dropped_indexes.extend(dropped(input, "an index's name")?);
+    } else if opt::<_, _, Stop, _>(("drop", "materialized", symbol("VIEW"))).parse_next(input)?.is_some() {
+        statements.dropped_views.extend(dropped(input, "a view's name")?);
     } else if opt::<_, _, Stop, _>(("alter", "type")).parse_next(input)?.is_some() {
         statements.added_labels.push(added_label(input)?);
     } else {
         statements.definitions.push(definition(input)?);
     }
     Ok(())
+}
+
+/// What follows DROP INDEX or DROP MATERIALIZED VIEW.
+fn dropped(input: &mut Input, what: &'static str) -> Parsed<Vec<DropIndex>> {
+    let if_exists = opt(("if", symbol("EXISTS"))).parse_next(input)?.is_some();
+    let names = list(preceded(opt(super::schema), need(name, what))).parse_next(input)?;
+    Ok(names.into_iter().map(|name| DropIndex { name, if_exists }).collect())
 }
 
 /// What follows ALTER TYPE.
@@ -144,8 +151,16 @@ fn view(input: &mut Input) -> Parsed<Definition> {
     Ok(Definition::View { name, query: query.span })
 }
 
+fn materialized_view(input: &mut Input) -> Parsed<Definition> {
+    let (_, (), if_not_exists, name) = ("materialized", symbol("VIEW"), if_not_exists, table_name).parse_next(input)?;
+    let query = preceded(symbol("AS"), need(query, "SELECT")).parse_next(input)?;
+    opt(("with", need("data", "DATA: a materialized view is always filled"))).parse_next(input)?;
+    Ok(Definition::MaterializedView { name, if_not_exists, query: query.span })
+}
+
 fn comment(input: &mut Input) -> Parsed<Definition> {
-    let whole = preceded(alt(("table", "view")), table_name).map(|relation| (relation, None));
+    let whole =
+        preceded(alt(("table", preceded(opt("materialized"), "view"))), table_name).map(|relation| (relation, None));
     let column = ("column", table_name, symbol("."), need(label, "a column's name"));
     let subject =
         need(alt((whole, column.map(|(_, relation, (), column)| (relation, Some(column))))), "TABLE, VIEW or COLUMN");

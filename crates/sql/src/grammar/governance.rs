@@ -13,7 +13,7 @@ use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, scr
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
-const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, ALTER SERVER, SET RULES, SET NOTICE, SET CAPACITY, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX or DROP INDEX";
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, ALTER SERVER, SET RULES, SET NOTICE, SET CAPACITY, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX, DROP INDEX, CREATE MATERIALIZED VIEW or DROP MATERIALIZED VIEW";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
@@ -42,7 +42,7 @@ pub fn revoked_vote(input: &mut Input) -> Parsed<Governance> {
 fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     let token = need(of_kind(Kind::DollarQuoted), "the changes, between `$$` and `$$`").parse_next(input)?;
     let (start, body) = token.between_dollar_quotes();
-    let mut schema = SchemaStatements::default();
+    let mut schema = SchemaStatements { text: body.into(), ..SchemaStatements::default() };
     let mut epoch = EpochChange::default();
     let others = whole(input.state.dialect, body, |input| {
         script(input, |input| change(input, &mut schema, &mut epoch), CHANGES)
@@ -62,9 +62,9 @@ fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochCha
     let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
     let about_schema = alt((
         ("alter", alt(("table", "type"))),
-        ("drop", "index"),
+        ("drop", alt(("index", "materialized"))),
         ("revoke", alt(("update", "delete"))),
-        ("create", alt(("table", "unique", "index", "type"))),
+        ("create", alt(("table", "unique", "index", "type", "materialized"))),
     ));
     if let Some(change) = opt(alt((member, notice, capacity))).parse_next(input)? {
         Ok(Some(change))

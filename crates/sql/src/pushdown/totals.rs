@@ -154,7 +154,7 @@ fn common_bucket(a: &Bucket, b: &Bucket) -> Bucket {
     }
 }
 
-fn period_bucket(period: Period, precision: u8) -> Bucket {
+pub(super) fn period_bucket(period: Period, precision: u8) -> Bucket {
     if precision == 0 { Bucket::Period(period) } else { Bucket::PrecisePeriod(period, precision) }
 }
 

@@ -13,6 +13,17 @@ impl Schema {
     pub(super) fn annotate(&mut self, definition: &Definition, text: &str) -> Checked<()> {
         match definition {
             Definition::View { name, query } => self.create_view(name, text, *query),
+            Definition::MaterializedView { name, if_not_exists: true, .. }
+                if self.annotations.view(&name.text).is_some() =>
+            {
+                Ok(())
+            }
+            Definition::MaterializedView { name, query, .. } => {
+                let (table, view) = self.declare_view(name, text, *query, &self.clone().finish())?;
+                self.create_view(name, text, *query)?;
+                self.tables[usize::from(table.0)].add_materialized_view(&view.name, &view.totals, view.condition);
+                Ok(())
+            }
             Definition::Comment { relation, column, text } => self.comment(relation, column.as_ref(), text.as_deref()),
             Definition::Alter(alter) if alter.constraints.iter().any(|one| matches!(one.rule, Rule::NewColumn(_))) => {
                 refuse_system_name(&alter.name)?;
@@ -31,7 +42,7 @@ impl Schema {
         }
         let (start, query) = (query.start, &text[query.start..query.end]);
         let catalogue = self.clone().finish();
-        let columns = bind::columns_of_view(self.binder(self.rules), query, &catalogue)
+        let (columns, _) = bind::declared_view(self.binder(self.rules), query, &catalogue)
             .map_err(|mistake| mistake.shifted(start))?;
         let tables = (0..).map(TableId).zip(&self.tables).map(|(id, table)| (id, table, table.columns.len()));
         let bind = || Binding::new(self.rules.dialect_of_views, query, tables, &self.annotations.views);

@@ -53,6 +53,9 @@ pub fn schema_change(
     for index in &written.dropped_indexes {
         drops.extend(schema.drop_index(index)?);
     }
+    for view in &written.dropped_views {
+        drops.extend(schema.drop_materialized_view(view)?);
+    }
     let kept = schema.tables.clone();
 
     let is_of_old_table = |definition: &&Definition| match definition {
@@ -87,12 +90,24 @@ pub fn schema_change(
         edits.extend(indexes.iter().map(|index| SchemaEdit::CreateIndex { table: id, index: index.clone() }));
         edits.extend(rules.iter().map(|rule| SchemaEdit::AddRule { table: id, rule: rule.clone() }));
     }
-    check_references(schema.tables, old, span)?;
-    let change = SchemaChange { base: catalogue.schema_hash(), edits };
-    match change.apply(catalogue) {
-        Ok(_) => Ok(change),
-        Err(reason) => Err(span.mistake(reason.to_string(), "nothing was proposed").of(ErrorKind::InvalidArgument)),
+    check_references(schema.tables.clone(), old, span)?;
+    let mut change = SchemaChange { base: catalogue.schema_hash(), edits };
+    let apply = |change: &SchemaChange| {
+        let refusal = |reason: Reason| span.mistake(reason.to_string(), "nothing was proposed");
+        change.apply(catalogue).map_err(|reason| refusal(reason).of(ErrorKind::InvalidArgument))
+    };
+    // Views come last, so that they can use all that the proposal adds.
+    let mut after = apply(&change)?;
+    for definition in &written.definitions {
+        if let Definition::MaterializedView { name, if_not_exists, query } = definition
+            && !(*if_not_exists && after.annotations().view(&name.text).is_some())
+        {
+            let (table, view) = schema.declare_view(name, &written.text, *query, &after)?;
+            change.edits.push(SchemaEdit::CreateMaterializedView { table, view });
+            after = apply(&change)?;
+        }
     }
+    Ok(change)
 }
 
 impl Schema {
@@ -183,6 +198,10 @@ impl Schema {
         for (id, table) in (0..).map(TableId).zip(&mut self.tables) {
             let Some(index) = table.indexes.iter().position(|index| is_named(index, &name.text)) else { continue };
             refuse_system_name(&Name { text: table.name.clone(), span: name.span })?;
+            if table.indexes[index].is_view() {
+                let problem = format!("`{}` is a materialized view", name.text);
+                return Err(name.span.mistake(problem, "use DROP MATERIALIZED VIEW"));
+            }
             table.indexes[index].state = IndexState::Dropped;
             let mut edits = Vec::new();
             if table.rules.iter().any(|rule| rule.name == name.text && rule.kind.is_unique()) {

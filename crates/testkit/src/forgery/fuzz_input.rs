@@ -108,7 +108,7 @@ impl<'a, 'b> FuzzInput<'a, 'b> {
                 .map(|_| Grouping { column: self.column(), bucket: buckets[self.below(buckets.len())].clone() });
             let (group_by, kinds) = (group_by.collect(), [Measure::Count, Measure::Sum, Measure::Min, Measure::Max]);
             let measures = (0..self.below(3)).map(|_| self.pick(&kinds)(self.column())).collect();
-            scan.totals = Some(Totals { group_by, measures });
+            scan.totals = Some(Totals { group_by, measures, ..Totals::default() });
         }
         scan
     }

@@ -8,8 +8,8 @@ use crate::TestChain;
 use std::collections::BTreeMap;
 use troth_model::{
     Cell, ColumnId, Condition, Cursor, Era, Group, Height, Moment, Need, Order, Part, Query, Requirement, Rows, Scan,
-    Split, Summary, TableId, Value, Version, Versions, proof::PieceHead, row, seal, state, system::headers,
-    wire::Reader,
+    Split, Summary, TableId, Tally, Totals, Value, Version, Versions, proof::PieceHead, row, seal, state,
+    system::headers, wire::Reader,
 };
 use troth_trie::rule;
 use troth_verify::{Piece, Rejection, ScanResults, Verified};
@@ -38,15 +38,24 @@ impl<'a> Insider<'a> {
         let mut tries = Vec::new();
         for id in catalogue.tries() {
             let mut trie = Pruned::blank(catalogue, id).expect("the catalogue lists it");
-            let index = &trie.table.indexes[usize::from(id.index)];
+            let table = catalogue.table(id.table).expect("the catalogue lists it");
+            let index = &table.indexes[usize::from(id.index)];
             let key = index.key(trie.table).expect("the database has read it");
             let rows =
                 rows[usize::from(id.table.0)].iter().filter(|_| index.is_ready()).map(|values| row::cells(values));
             let rows = rows.filter(|row| (row::cell(row, ColumnId::UNTIL) == Cell::Null) == (id.era == Era::Live));
             let rows = rows.filter(|row| index.holds(row));
+            let groups = index.materialized_view(table).map(|view| rows_of_view(&view.totals, rows.clone()));
+            let rows = match &groups {
+                Some(groups) => {
+                    Vec::from_iter(groups.iter().filter(|_| id.era == Era::Live).map(|row| row::cells(row)))
+                }
+                None => rows.collect(),
+            };
             let entered = if id.era == Era::Live { ColumnId::SINCE } else { ColumnId::UNTIL };
             let version = |row: &[Cell]| row::cell(row, entered).int().expect("every row has a version");
-            let mut keyed: Vec<_> = rows.map(|row| (key.of(&row, id.era), version(&row), row::encode(&row))).collect();
+            let mut keyed: Vec<_> =
+                rows.into_iter().map(|row| (key.of(&row, id.era), version(&row), row::encode(&row))).collect();
             keyed.sort();
             grow(&keyed, &mut trie.nodes);
             tries.push(trie);
@@ -93,11 +102,21 @@ impl<'a> Insider<'a> {
         forgery
     }
 
+    /// A reply to a query of one scan from the materialized view at `index`, with nothing sealed.
+    pub fn prove_from_view(&self, table: TableId, index: u8, is_narrowed: bool) -> Forgery<'a> {
+        let trie = self.test_chain.catalogue().trie_number(troth_model::TrieId { table, index, era: Era::Live });
+        let head = PieceHead { index, ..PieceHead::default() };
+        let piece =
+            PieceProof { head, split: None, is_narrowed: Some(is_narrowed), tries: vec![self.tries[trie].clone()] };
+        let catalogue = self.test_chain.catalogue().with_proof(self.test_chain.state().tries());
+        Forgery { pieces: vec![piece], catalogue, ..self.blank.clone() }
+    }
+
     /// The same reply with nothing sealed.
     pub fn opened(&self, forgery: &Forgery<'a>) -> Forgery<'a> {
         let mut opened = forgery.clone();
         for trie in opened.pieces.iter_mut().flat_map(|piece| &mut piece.tries) {
-            let whole = self.tries.iter().find(|whole| std::ptr::eq(whole.layout, trie.layout));
+            let whole = self.tries.iter().find(|whole| whole.id == trie.id);
             trie.clone_from(whole.expect("it is of this catalogue"));
         }
         opened
@@ -171,6 +190,7 @@ impl<'a> Insider<'a> {
         let order = requirement.scan.rows.as_ref().map(|rows| rows.order.clone());
         requirement.last = order.zip(head.last.clone()).map(|(order, position)| Cursor { order, position });
         requirement.end = head.end.clone();
+        let is_narrowed = super::names_view(self.test_chain.catalogue(), requirement.scan, &head).then_some(false);
         let mut parts = vec![Part::whole(head.index)];
         if let Some(split) = &split {
             (head.index, parts) = (Split::INDEX, split.parts_of(&requirement.scan.condition).expect("it is sound"));
@@ -193,12 +213,33 @@ impl<'a> Insider<'a> {
             trie
         };
         let tries = parts.iter().flat_map(|part| requirement.eras().iter().map(move |era| (part, era)));
-        PieceProof { tries: tries.map(trie).collect(), head, split }
+        PieceProof { tries: tries.map(trie).collect(), head, split, is_narrowed }
     }
 }
 
 fn rows_to_link(scan: &Scan, piece: Piece) -> Vec<Vec<Value>> {
     scan.only_totals().map_or(piece.rows, |totals| piece.groups.keys().map(|key| totals.key_as_row(key)).collect())
+}
+
+/// The rows of a materialized view, worked out as docs/protocol.md describes them and with nothing of the validators' code.
+fn rows_of_view<'r>(totals: &Totals, rows: impl Iterator<Item = row::Cells<'r>>) -> Vec<Vec<Value>> {
+    let mut groups = BTreeMap::<_, Group>::new();
+    for (key, group) in rows.map(|row| totals.of_row(&row)) {
+        groups.entry(key).and_modify(|all| all.merge(group.clone())).or_insert(group);
+    }
+    let cells = |tally: Tally| match tally {
+        Tally::Count(count) => vec![Value::Int(count as i64)],
+        Tally::Sum(Some(sum)) => {
+            let low = (sum + (1 << 61)).rem_euclid(1 << 62) - (1 << 61);
+            vec![Value::Int(((sum - low) / (1 << 62)) as i64), Value::Int(low as i64)]
+        }
+        _ => vec![Value::Null; 2],
+    };
+    let row = |(key, Group { rows, tallies, .. })| {
+        [vec![0.into(), Value::Null], key, vec![Value::Int(rows as i64)], tallies.into_iter().flat_map(cells).collect()]
+            .concat()
+    };
+    groups.into_iter().map(row).collect()
 }
 
 /// A row after its key and the version at which it entered its trie.

@@ -21,6 +21,8 @@ pub enum Node {
 /// Its methods panic if edits have left rows or seals that do not decode, or a branch without two children.
 #[derive(Clone, Debug)]
 pub struct Pruned<'a> {
+    pub(super) id: TrieId,
+    /// For a materialized view, it is the table of its groups.
     pub table: &'a Table,
     pub layout: &'a Layout,
     pub era: Era,
@@ -34,8 +36,11 @@ impl<'a> Pruned<'a> {
     /// With no nodes and no path yet.
     pub(super) fn blank(catalogue: &'a Catalogue, id: TrieId) -> Result<Self, Malformed> {
         let table = catalogue.table(id.table).ok_or(Malformed("query"))?;
-        let layout = table.indexes.get(usize::from(id.index)).ok_or(Malformed("proof"))?.layout(id.era);
-        Ok(Self { table, layout, era: id.era, nodes: Vec::new(), path: Vec::new() })
+        let index = table.indexes.get(usize::from(id.index)).ok_or(Malformed("proof"))?;
+        // The catalogue does not hold a view's own table, and a test can afford to keep one for good.
+        let groups = index.materialized_view(table).map(|view| &*Box::leak(Box::new(view.groups)));
+        let (table, index) = groups.map_or((table, index), |groups| (groups, &groups.indexes[0]));
+        Ok(Self { id, table, layout: index.layout(id.era), era: id.era, nodes: Vec::new(), path: Vec::new() })
     }
 
     pub(super) fn read(catalogue: &'a Catalogue, id: TrieId, reader: &mut Reader) -> Result<Self, Malformed> {

@@ -118,7 +118,7 @@ pub fn show(findings: &ScanResults) -> Json {
         Tally::Sum(sum) => json!(sum.map(|sum| sum.to_string())),
         Tally::Min(extreme) | Tally::Max(extreme) => value(extreme),
     };
-    let group = |(key, Group { rows, tallies }): (&Vec<Value>, &Group)| {
+    let group = |(key, Group { rows, tallies, .. }): (&Vec<Value>, &Group)| {
         json!([values(key), rows, tallies.iter().map(tally).collect::<Json>()])
     };
     let piece = |Piece { rows, groups, end, .. }: &Piece| {

@@ -47,6 +47,23 @@ fn the_example_questions_are_all_answered() {
     assert!(answered.filter(|answer| !answer.rows.is_empty()).count() > 10);
 }
 
+#[test]
+fn openhands_views_change_no_answer_and_prove_the_greatest_payees() {
+    let views = [openhand::VIEWS, include_str!("../../../../examples/openhand/more-views.sql")].concat();
+    let [plain, viewed] = ["", &views].map(|views| ledger(&[openhand::SCHEMA, views].concat()));
+    let mut questions = troth_sql::Splitter::new();
+    questions.push(include_str!("../../../../examples/openhand/audits.sql"));
+    questions.push(include_str!("../../../../examples/openhand/more-audits.sql"));
+    questions.push(include_str!("../../../../examples/openhand/harder-audits.sql"));
+    questions.finish();
+    for sql in std::iter::from_fn(|| questions.next_statement()).filter(|sql| sql.contains("GROUP BY")) {
+        assert_eq!(viewed.select(&sql).rows, plain.select(&sql).rows, "{sql}");
+    }
+    let sql = "SELECT party, sum(amount) FROM entries WHERE kind = 'payment' GROUP BY 1 ORDER BY 2 DESC LIMIT 10";
+    assert_eq!(explained(&viewed, sql)[1], "payee_totals");
+    assert!(viewed.select(sql).bytes < 10_000 && plain.select(sql).bytes > 100_000);
+}
+
 /// The rows of `sql`, which must be those of the same question as `plainly` puts it, and the bytes that they took.
 fn bytes_if_same(test_chain: &TestChain, sql: &str, plainly: &str) -> usize {
     let answer = test_chain.select(sql);

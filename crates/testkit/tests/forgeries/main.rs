@@ -12,6 +12,7 @@ mod split;
 mod timely;
 mod typed;
 mod unready;
+mod views;
 
 use std::{iter::repeat_n, sync::LazyLock};
 use troth_model::{Cell, ColumnId, Query};

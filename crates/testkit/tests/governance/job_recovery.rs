@@ -68,7 +68,7 @@ fn random_write(rng: &mut StdRng) -> String {
 }
 
 /// Damages every segment, and returns the trie of each.
-fn damage_and_repair(store: &Arc<MemoryStore>, peers: &Network) -> Vec<TrieId> {
+pub fn damage_and_repair(store: &Arc<MemoryStore>, peers: &Network) -> Vec<TrieId> {
     let open = || Repair::open(store.clone(), MemoryBudget::of_cache(0));
     for offset in (2..store.size_bytes() / 4096).map(|page| 4096 * page) {
         store.corrupt(offset);
@@ -78,13 +78,15 @@ fn damage_and_repair(store: &Arc<MemoryStore>, peers: &Network) -> Vec<TrieId> {
         }
     }
     let mut repair = open().unwrap();
-    let damaged = repair.scrub().unwrap();
+    let (of_views, damaged): (Vec<_>, Vec<_>) =
+        repair.scrub().unwrap().into_iter().partition(|damage| damage.is_of_view);
     for damage in &damaged {
         let rows = peers.scanned(damage.scan.clone());
         let lost = rows.iter().map(|values| row::cells(values)).filter(|row| repair.is_lost(damage, row));
         let lost = Vec::from_iter(lost.map(|row| row::encode(&row)));
         assert!(repair.restore(damage, &lost), "{:?}", damage.trie);
     }
+    assert!(repair.derive(&of_views).unwrap());
     repair.save().unwrap();
-    damaged.iter().map(|damage| damage.trie).collect()
+    damaged.iter().chain(&of_views).map(|damage| damage.trie).collect()
 }

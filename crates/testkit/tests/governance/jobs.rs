@@ -44,7 +44,7 @@ impl Network {
     }
 
     /// Fails unless a bulk load of every version of every row has the root of the newest header.
-    fn assert_equals_bulk_load(&self) {
+    pub fn assert_equals_bulk_load(&self) {
         self.bulk_loaded();
     }
 
@@ -63,7 +63,7 @@ impl Network {
     }
 
     /// Fails unless each of the `past` states can be copied from the newest, both anew and by updating the copy of the one before.
-    fn assert_can_copy(&self, past: &[(Header, State)]) {
+    pub fn assert_can_copy(&self, past: &[(Header, State)]) {
         let (newest, mut earlier) = (self.chain.state(), None);
         for (header, state) in past {
             let fresh = Arc::new(MemoryStore::default());

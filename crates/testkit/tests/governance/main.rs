@@ -8,6 +8,7 @@ mod jobs;
 mod junk;
 mod known_issues;
 mod labels;
+mod materialized_views;
 mod members;
 mod notice;
 mod permanent_ids;

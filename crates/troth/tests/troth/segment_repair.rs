@@ -161,6 +161,29 @@ fn a_running_validator_repairs_segments_of_every_kind() {
 }
 
 #[test]
+fn a_damaged_materialized_view_is_added_up_again_from_the_servers_own_rows() {
+    let mut site = Site::new();
+    let view = "CREATE MATERIALIZED VIEW by_n AS SELECT n, count(*) FROM t GROUP BY n";
+    site.write("schema.sql", format!("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT NOT NULL); {view}"));
+    site.write("t.csv", format!("id,n\n{}", String::from_iter((0..ROWS).map(|id| format!("{id},{}\n", id % 1499)))));
+    site.up(&["--servers", "4", "--schema", "schema.sql", "--load", "t=t.csv"]);
+    let of_view = TrieId { table: TableId(3), index: 1, era: Era::Live };
+    site.kill([0]);
+    let state = site.path("net/server-0/data/state");
+    images(&site, "net/server-0")[&of_view].iter().for_each(|&block| flip(&state, block));
+    site.serve_aloud(0);
+
+    let sql = "SELECT n, count(*) FROM t GROUP BY n ORDER BY 2 DESC, n DESC LIMIT 1";
+    let url = site.network().servers[0].url.clone();
+    let ask = || site.sql_with(&["--server", &url], sql).lines()[0]["rows"].take();
+    until("the server answers", || ask() == serde_json::json!([[3, 5]]));
+    let said = site.read("said-0");
+    assert!(matches!(repairs(&said)[..], [[_, 0]]) && !said.contains("fetching a snapshot"), "{said}");
+    site.kill([1]);
+    site.sql("UPDATE t SET n = 5 WHERE id < 1000").expect("committed");
+}
+
+#[test]
 fn a_mirror_repairs_every_segment_of_each_trie_in_turn() {
     let mut site = site();
     let expected = answers(&site, 1);

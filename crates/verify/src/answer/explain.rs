@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::mem;
 
-use troth_model::{Catalogue, ColumnId, Condition, Datum, Era, Index, Scan, Table, Type, sorting};
+use troth_model::{Catalogue, ColumnId, Condition, Datum, Era, Index, Rules, Scan, Table, Type, sorting};
 use troth_sql::{Formula, Heading, Kind, Plan};
 
 use super::advice;
@@ -17,6 +17,7 @@ pub struct Explanation {
     pub headings: Vec<Heading>,
     /// One for each source.
     usages: Vec<Usage>,
+    rules: &'static Rules,
     replies: usize,
     cut_short: bool,
 }
@@ -51,7 +52,7 @@ impl Explanation {
             .sources
             .iter()
             .map(|source| Usage { table: catalogue.table(source.scan.table).cloned(), ..Usage::default() });
-        Explanation { headings, usages: usages.collect(), replies: 0, cut_short: false }
+        Explanation { headings, usages: usages.collect(), rules: catalogue.rules(), replies: 0, cut_short: false }
     }
 
     pub fn record(&mut self, first_source: usize, pieces: &[Piece]) {
@@ -80,7 +81,7 @@ impl Explanation {
 
     /// One row for each table, in the order in which they were read.
     pub fn take(&mut self, plan: &Plan) -> Vec<Vec<Datum>> {
-        let rows = mem::take(&mut self.usages).into_iter().zip(&plan.sources).map(|(usage, source)| {
+        let rows = mem::take(&mut self.usages).into_iter().zip(&plan.sources).enumerate().map(|(place, (usage, source))| {
             let used = usage.table.iter().flat_map(|table| {
                 usage.indexes.iter().filter_map(move |&index| Some((table, table.indexes.get(usize::from(index))?)))
             });
@@ -102,7 +103,7 @@ impl Explanation {
             let names = [source.name.clone(), names.join(", ")].map(Datum::Text);
             let rest = if self.cut_short { usage.rows_ahead as f64 / usage.rows_passed.max(1) as f64 } else { 0.0 };
             let expected_bytes = Datum::Integer(((usage.bytes as f64 * (1.0 + rest)) as i64).into());
-            let advice = usage.table.as_ref().filter(|_| is_wasteful).and_then(|table| advice::index_for(&source.scan, &keys, table));
+            let advice = usage.table.as_ref().filter(|_| is_wasteful).and_then(|table| advice::for_source(plan, place, table, self.rules));
             let last = [Datum::Text(why), expected_bytes, advice.map_or(Datum::Null, Datum::Text)];
             names.into_iter().chain(numbers.map(|n| Datum::Integer(n as i128))).chain(last).collect()
         });
@@ -112,6 +113,9 @@ impl Explanation {
 
 /// What the scan needs to know of rows that the index's summaries do not tell.
 fn reasons(scan: &Scan, keys: &[ColumnId], table: &Table, index: &Index) -> Vec<String> {
+    if index.is_view() {
+        return vec![format!("the materialized view {} has the totals", index.name)];
+    }
     let (mut compared, mut has_formula) = (keys.to_vec(), false);
     columns_of(&scan.condition, &mut compared, &mut has_formula);
     let sorted =

@@ -10,6 +10,7 @@ import { type Server, until } from "./cluster.js";
 import { runJobs } from "./governance.js";
 import { readAllLines } from "./invariants.js";
 import type { Event, Scenario } from "./scenario.js";
+import { assertViewIsUsed, VIEWS_OF_LINES } from "./views.js";
 
 const BLOCK_BYTES = 4096;
 const DAMAGED_ONE_IN = 11;
@@ -93,6 +94,17 @@ const indexJob: Event = {
     await scenario.pass(`CREATE INDEX ON lines ${key}`);
     await scenario.interlude();
     await beside(scenario, runJobs(scenario.cluster.net, await scenario.proposer()));
+  },
+};
+
+const viewJob: Event = {
+  name: "view job",
+  isPossible: ({ comparison }) => comparison.workload.hasNewestRules,
+  async play(scenario) {
+    await scenario.pass(VIEWS_OF_LINES);
+    await scenario.interlude();
+    await beside(scenario, runJobs(scenario.cluster.net, await scenario.proposer()));
+    await assertViewIsUsed(scenario);
   },
 };
 
@@ -198,6 +210,7 @@ export const EVENTS: Event[] = [
     },
   },
   indexJob,
+  viewJob,
   indexJob,
   { name: "change of schema", play: async (scenario) => scenario.comparison.changeSchema(await scenario.proposer()) },
   {

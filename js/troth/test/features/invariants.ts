@@ -5,9 +5,11 @@ import { asText, command } from "./clients.js";
 import { until } from "./cluster.js";
 import type { Invariant, Scenario } from "./scenario.js";
 import { CHANGED_LINES, LINES, wordsOf } from "./traffic.js";
+import { everyServerHasTheTotals } from "./views.js";
 
 export const AFTER_EACH_EVENT: Invariant[] = [
   everyServerHasTheRows,
+  everyServerHasTheTotals,
   serversAgreeOnTheChain,
   anAnswerCanBeSaved,
   everyServerPassesOnAttestations,

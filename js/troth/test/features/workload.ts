@@ -65,6 +65,7 @@ export class Workload extends Random {
       `SELECT * FROM ${this.pick(VIEWS)}`,
       this.filter(),
       `SELECT ${column}, count(*) FROM ${table} GROUP BY 1`,
+      `SELECT ${column}, sum(id) FROM ${table} WHERE ${column} IS NOT NULL GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2`,
       this.#queryIgnoringCase(),
       `SELECT id, ${column}::text FROM ${table} ORDER BY 2, 1 LIMIT 4`,
       `SELECT * FROM ${table} a NATURAL JOIN ${other} b`,
@@ -180,7 +181,16 @@ export class Workload extends Random {
       undoneBy(`DROP INDEX ${name}`, `CREATE UNIQUE INDEX ${name} ON ${table} (${folded})`),
       undoneBy(drop(), `${add} CHECK (${column} !~* '^${this.pick(TEXTS)}' OR id < 12)`),
     ];
+    const hasKey = `${key.replaceAll(",", " IS NOT NULL AND")} IS NOT NULL`;
+    const view = `VIEW ${name} AS SELECT ${key}, count(*), sum(id) FROM ${table} WHERE ${hasKey} GROUP BY ${key}`;
+    const materialized = undoneBy(
+      `DROP MATERIALIZED VIEW ${name}`,
+      `CREATE MATERIALIZED ${view}`,
+      `CREATE ${view}`,
+      `DROP VIEW ${name}`,
+    );
     return this.pick([
+      ...(this.hasNewestRules ? [materialized, materialized] : []),
       ...(this.hasNewestRules && TYPES[column] === "TEXT" ? ignoringCase : []),
       undoneBy(`DROP INDEX ${name}`, `CREATE INDEX ${name} ON ${table} (${key})`),
       undoneBy(`DROP INDEX ${name}`, `CREATE INDEX ${name} ON ${table} (${key}) WHERE ${column} IS NOT NULL`),

@@ -78,7 +78,7 @@ pub fn more_patient(limits: Limits) -> Limits {
 
 /// How many versions a table has.
 pub fn survey(table: TableId) -> Scan {
-    let totals = Some(Totals { group_by: Vec::new(), measures: Vec::new() });
+    let totals = Some(Totals { group_by: Vec::new(), measures: Vec::new(), ..Totals::default() });
     Scan { versions: Versions::All, totals, ..Scan::new(table, Condition::TRUE) }
 }
 

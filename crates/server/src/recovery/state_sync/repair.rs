@@ -84,10 +84,11 @@ pub async fn repair(
         Ok((repair, damaged, versions))
     })
     .await?;
-    let (segments, rows_max) = (damaged.len(), versions.max(ROWS_ALWAYS_ALLOWED));
     if damaged.is_empty() {
         return Err(RepairError::NothingFound);
     }
+    let (of_views, damaged): (Vec<_>, Vec<_>) = damaged.into_iter().partition(|damage| damage.is_of_view);
+    let (segments, rows_max) = (damaged.len(), versions.max(ROWS_ALWAYS_ALLOWED));
     let are_too_many = segments as u64 * ROWS_PER_DAMAGED_SEGMENT > rows_max;
     let fetcher = Fetcher {
         peers,
@@ -119,11 +120,18 @@ pub async fn repair(
     let wait = if are_too_many { plan::NEW_BLOCK_WAIT } else { CERTIFICATE_WAIT };
     tokio::select! {
         biased;
+        () = async {}, if segments == 0 => {}
         ended = with_certificates => ended?,
         ended = fetcher.without_certificates(wait) => ended?,
         () = fetcher.no_help(founding) => return Err(RepairError::NoHelp),
     }
     let bytes = fetcher.wire_bytes.into_inner();
+    let segments = segments + of_views.len();
+    let mut repair = fetcher.repair.into_inner();
+    let derive = move || Ok(of_views.is_empty() || repair.derive(&of_views)? && repair.save().map(|()| true)?);
+    if !blocking(derive).await? {
+        return Err(RepairError::WrongRows);
+    }
     tracing::info!(segments, bytes, took = ?began.elapsed(), "repaired the state");
     Ok(())
 }
