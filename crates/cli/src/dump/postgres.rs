@@ -147,7 +147,7 @@ pub fn annotations(catalogue: &Catalogue, exports: &[Export]) -> String {
         };
         script += &attempt(&format!("COMMENT ON {object} IS {}", literal(&note.text)));
     }
-    for view in &catalogue.annotations().views {
+    for view in catalogue.annotations().listed_views() {
         script += &comment(&format!("Troth has the view {}:\n{}", view.name, view.query));
     }
     script

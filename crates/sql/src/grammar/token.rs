@@ -47,8 +47,17 @@ impl PartialEq<&str> for Token<'_> {
 impl Token<'_> {
     /// What stands between the quotes, in which a doubled quote is one.
     pub fn unquoted(&self) -> String {
-        let quote = &self.text[..1];
-        self.text[1..self.text.len() - 1].replace(&quote.repeat(2), quote)
+        // `str::replace` would bring a search for substrings into a browser's first download.
+        let quote = char::from(self.text.as_bytes()[0]);
+        let mut inner = self.text[1..self.text.len() - 1].chars();
+        let mut text = String::with_capacity(self.text.len());
+        while let Some(next) = inner.next() {
+            text.push(next);
+            if next == quote {
+                inner.next();
+            }
+        }
+        text
     }
 
     /// The same for [`Kind::DollarQuoted`], with the place in the whole text at which it starts.

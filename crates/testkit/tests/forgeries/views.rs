@@ -347,6 +347,53 @@ fn a_view_cannot_serve_a_page_or_a_side_of_an_or() {
     assert_eq!(verdict(&at_its_height, &whole), Ok(()));
 }
 
+/// The planner moves limits and conditions into and out of a subquery, and what it asks of a view must follow them.
+#[test]
+fn a_view_changes_no_answer_of_a_query_around_the_totals() {
+    let random = &mut StdRng::seed_from_u64(2);
+    let mut thrifty = WITH_VIEWS.clone();
+    thrifty.budget.bytes = 6000;
+    let mut cheaper = 0;
+    for _ in 0..1500 {
+        let inner = query_that_may_be_narrowed(random);
+        let other = query_that_may_be_narrowed(random);
+        let mut pick = |choices: &[&'static str]| *choices.choose(random).unwrap();
+        let totals = "FROM t WHERE kind = 'payment' GROUP BY party";
+        let figure = pick(&["count(*)", "sum(amount)", "sum(fee)", "sum(fee) * 2", "-count(*)", "sum(amount)::float"]);
+        let limit = pick(&["LIMIT 1", "LIMIT 4 OFFSET 1", "OFFSET 20", "FETCH FIRST 2 ROWS WITH TIES", "LIMIT 0"]);
+        let bound = pick(&["3", "3.0", "2.5", "2.5::float", "'3'", "NULL", "(SELECT 3)", "count(fee)", "1e30"]);
+        let sql = match random.random_range(0..14) {
+            0 => format!("SELECT count(*) FROM ({inner}) q"),
+            1 => format!("SELECT * FROM ({inner}) q (a, b) WHERE b IS NOT NULL ORDER BY 2, 1 LIMIT 2"),
+            2 => format!("SELECT * FROM ({inner}) q LIMIT 2 OFFSET 1"),
+            3 => format!("SELECT a::text FROM ({inner}) q (a) UNION ALL SELECT a::text FROM ({other}) r (a) {limit}"),
+            4 => format!("WITH q (a, b) AS ({inner}) SELECT q.a, count(*) FROM q, q r WHERE q.b = r.b GROUP BY 1"),
+            5 => format!("SELECT EXISTS ({inner}), EXISTS ({other})"),
+            6 => format!("SELECT DISTINCT b FROM ({inner}) q (a, b) ORDER BY 1 LIMIT 2"),
+            7 => format!("SELECT party, rank() OVER (ORDER BY {figure}) {totals} ORDER BY count(*) DESC {limit}"),
+            8 => format!("SELECT party, sum(count(*)) OVER () {totals} HAVING count(*) > 4 ORDER BY 1 {limit}"),
+            9 => format!("SELECT DISTINCT ON (count(*)) party {totals} ORDER BY count(*), {figure} {limit}"),
+            10 => format!("SELECT party {totals} HAVING {figure} > {bound} ORDER BY {figure} DESC {limit}"),
+            11 => {
+                format!("SELECT id FROM t WHERE party IN (SELECT party {totals} ORDER BY {figure} {limit}) ORDER BY 1")
+            }
+            12 => format!(
+                "SELECT f, (SELECT party FROM t WHERE fund = f GROUP BY 1 ORDER BY {figure} DESC LIMIT 1),
+                    (SELECT count(DISTINCT party) FROM t WHERE fund = f) FROM generate_series(0, 4) f"
+            ),
+            _ => {
+                format!("SELECT * FROM (SELECT party, {figure} AS n {totals}) q WHERE n <= {bound} ORDER BY n {limit}")
+            }
+        };
+        if troth_sql::parse(&sql, &[], WITHOUT_VIEWS.catalogue()).is_ok() {
+            let [viewed, plain] = [&thrifty, &WITHOUT_VIEWS].map(|chain| chain.select(&sql));
+            assert_eq!(viewed.rows, plain.rows, "{sql}");
+            cheaper += usize::from(2 * viewed.bytes < plain.bytes);
+        }
+    }
+    assert!(cheaper > 500, "{cheaper}");
+}
+
 /// A position in the order of the view's narrowed scan: that of one of its rows.
 fn random_last(query: &Query, catalogue: &Catalogue, forgery: &Forgery, random: &mut StdRng) -> Option<Vec<Value>> {
     let table = catalogue.table(query.scans[0].table)?;

@@ -64,6 +64,21 @@ fn postgres_holds_the_same_rows_and_constraints_whatever_the_names_and_texts() {
 }
 
 #[test]
+fn a_materialized_view_is_only_a_comment_and_a_dropped_one_is_left_out() {
+    let view =
+        |name: &str| format!("CREATE MATERIALIZED VIEW {name} AS SELECT n AS {name}_n, count(*) FROM t GROUP BY n");
+    let site =
+        site_on(&format!("CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL); {}; {}", view("kept"), view("gone")));
+    site.sql("INSERT INTO t VALUES (1, 7), (2, 7)").expect("committed");
+    crate::governance::pass(&site, "DROP MATERIALIZED VIEW gone");
+    site.sql_with(&["--strict"], "SELECT count(*) FROM t").expect("verified");
+    let script = dump(&site, &[]);
+    let mentions = Vec::from_iter(script.lines().filter(|line| line.contains("kept") || line.contains("gone")));
+    assert_eq!(mentions, ["-- Troth has the view kept:", "-- SELECT n AS kept_n, count(*) FROM t GROUP BY n"]);
+    assert_eq!(ask(&load(&site, &script).0, "SELECT sum(n) FROM t").ok(), "14\n");
+}
+
+#[test]
 fn a_dump_is_of_one_height_and_loads_whole_or_not_at_all() {
     let site = site_on("CREATE TABLE a (id INT PRIMARY KEY, n INT); CREATE TABLE b (id INT PRIMARY KEY, n INT)");
     let write = |sql: &str| site.sql(&format!("BEGIN; {sql}; COMMIT")).lines().pop().unwrap()["height"].to_string();
