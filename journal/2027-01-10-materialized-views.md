@@ -64,3 +64,13 @@ A load adds up each batch and merges equal keys, so it needs no further pass. Lo
 ## Left out
 
 Medians, `min` and `max`, conditions with arithmetic on a key, and views of the past. A compound query's later steps name a height, so they use a view only while that is the server's newest.
+
+## An independent review
+
+- **The verifier held.** Reading `Requirement::over`, `piece_of_view` and the order of ties found nothing. A new test puts 1,500 random totals inside subqueries, unions, windows, `DISTINCT ON`,
+  `EXISTS` and correlated subqueries, with odd bounds in `HAVING`, and each has the rows that it has without views.
+- **`troth dump` listed a dropped view** with an empty name, since it was written beside this change. It now uses `listed_views`.
+- **Fewer rows fit in a transaction.** Beside 200,000 rows, one transaction inserted 2,000 payments of random funds, payees and countries without views.
+  With them 1,300 fitted if they were dated within a month, and 1,000 if within 900 days. The importer splits a batch that is rejected, and the manual now gives the ratio.
+- **The first download** went 1,238 bytes over its ceiling. Deferring the messages of failed answers and the lowering of arithmetic paid for that.
+  Deferring all of `Lowering::expression` did not work, since the planner tries it on the two columns of every join.
