@@ -131,6 +131,13 @@ need_postgres_server() {
     die "The checks need a PostgreSQL 15 server. Install it, put the folder of its initdb on PATH, then run this again."
 }
 
+# The tests of caches start one of their own. Debian keeps it off a user's path.
+need_nginx() {
+  if have nginx || [ -x /usr/sbin/nginx ]; then return; fi
+  say "Installing nginx"
+  apt_install nginx || die "The checks need nginx. Install it, then run this again."
+}
+
 # Uses the machine's Node if it is new enough. Debian 12's is not, so its npm fetches a newer one into a cache folder.
 need_node() {
   local own=${XDG_CACHE_HOME:-$HOME/.cache}/troth/node

@@ -152,7 +152,7 @@ pub struct Failures(pub Vec<Failure>);
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("server {server} {fault}")]
 pub struct Failure {
-    /// Its place among the addresses that the client was given.
+    /// Its place among the addresses that the client was given. Caches are numbered after the servers.
     pub server: usize,
     pub fault: Fault,
 }

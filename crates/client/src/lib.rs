@@ -44,7 +44,7 @@ pub use native::{Environment, Simulator};
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};
 pub use platform::{Platform, SharedClient};
-pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
+pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body, cache::CacheUse};
 pub use subscription::{Change, Subscription};
 pub use trust::{
     client::{Client, Limits},

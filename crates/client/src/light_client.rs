@@ -1,6 +1,7 @@
 //! A client at work on a [`Platform`]: the loop that carries requests, and the pages of an answer.
 
 mod attestation;
+mod caching;
 mod cross_check;
 mod following;
 mod hints;
@@ -288,6 +289,16 @@ impl<D: Platform> LightClientOn<D> {
         self.run(self.task(question)).await
     }
 
+    /// The same, but it asks the caches first, as a [`PagedQuery`] would.
+    pub async fn request_through_caches<Q: Question>(
+        &self,
+        question: Q,
+    ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        let (task, cache_use) = (self.task(question), self.limits().cache_use);
+        let task = task.through_caches(cache_use, &self.client());
+        self.run(task).await
+    }
+
     pub(crate) fn task<Q: Question>(&self, question: Q) -> RequestTask<Q> {
         let timeout = self.limits().timeout;
         RequestTask::within(timeout, question, &self.client(), self.now())
@@ -330,11 +341,16 @@ impl<D: Platform> LightClientOn<D> {
                 (Step::Wait { call, until }, _) => (call, until),
             };
             if let Some(mut call) = call {
-                called.add(call.server);
+                let is_for_cache = call.body.is_empty();
+                if !is_for_cache {
+                    called.add(call.server);
+                }
                 calls.push(Box::pin(async move {
+                    if is_for_cache {
+                        return Box::pin(self.call_cache(call)).await;
+                    }
                     let (server, has_slept) = (call.server, self.has_slept());
-                    // A GET is for a cache, which cannot answer a nonce.
-                    let asked = (has_slept && !call.body.is_empty()).then(|| self.ask_for_attestation(&mut call));
+                    let asked = has_slept.then(|| self.ask_for_attestation(&mut call));
                     let result = self.call_place(call, heard, buffers).await;
                     if has_slept && let Ok(reply) = &result {
                         self.note_first_reply(reply, asked.flatten());
@@ -363,7 +379,7 @@ impl<D: Platform> LightClientOn<D> {
                 polled.map(|next| if let Either::Left((returned, _)) = next { returned } else { Event::Wake })
             })
             .await;
-            if matches!(event, Event::Returned { result: Ok(_), .. })
+            if matches!(event, Event::Returned { result: Ok(_), .. } | Event::FromCache(Ok(_)))
                 && !self.await_cross_check(cross_check.take(), is_awaited, began, deadline).await
             {
                 event = Event::Wake;

@@ -24,7 +24,7 @@ mod replanning;
 mod requests;
 mod time_budget;
 
-use crate::{Accepted, Failure, Fault, Now, Warrant};
+use crate::{Accepted, CacheUse, Failure, Fault, Now, Warrant};
 use byte_budget::ByteBudget;
 pub(crate) use checked_write::{CheckSetup, FailedReads};
 pub use progress::Progress;
@@ -85,6 +85,10 @@ pub struct PagedQuery {
     write: Option<Box<planned_write::PlannedWrite>>,
     /// Present if it holds a write of a transaction to the schema.
     check: Option<Box<checked_write::CheckedWrite>>,
+    /// Takes the place of [`crate::Limits::cache_use`].
+    cache_use: Option<CacheUse>,
+    /// Whether the caches have had their chance at the shared state's next query.
+    has_tried_caches: bool,
 }
 
 /// See [`PagedQuery::spool_replies`].
@@ -191,6 +195,8 @@ impl PagedQuery {
             earlier_writes: None,
             write: None,
             check: None,
+            cache_use: None,
+            has_tried_caches: false,
         }
     }
 
@@ -204,6 +210,12 @@ impl PagedQuery {
     ) -> Result<Self, AnswerError> {
         let reading = Self::of(Arc::unwrap_or_clone(self.shared).answer.in_transaction(writes, catalogue)?);
         Ok(height.into_iter().fold(Self { earlier_writes: Some(writes.into()), ..reading }, Self::pinned_at))
+    }
+
+    /// Says whether this query may go to a cache. With `None`, [`crate::Limits::cache_use`] decides.
+    #[must_use]
+    pub fn cached(self, is_cached: Option<bool>) -> Self {
+        Self { cache_use: is_cached.map(CacheUse::from), ..self }
     }
 
     /// Reads at `height`, unless the query names a moment itself.
@@ -292,6 +304,7 @@ impl PagedQuery {
         if self.shared.dated.is_none() && self.attempt_of(server).is_none_or(|own| own.dated.is_none()) {
             self.follow_catalogue(&reply.catalogue)?;
             if self.shared.answer.next_query() != Some(&reply.value.asked) {
+                self.has_tried_caches = false;
                 self.page.failures.append(&mut reply.warrant.failures);
                 return Ok(());
             }
@@ -465,6 +478,7 @@ impl PagedQuery {
         self.page.rows.append(&mut attempt.answer.take_rows());
         self.page.replies.append(&mut attempt.replies);
         self.shared = attempt.measured();
+        self.has_tried_caches = false;
         self.shares.share(server);
         self.attempts.retain(|(owner, _)| self.shares.is_outdated(*owner));
     }

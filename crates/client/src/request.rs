@@ -10,6 +10,7 @@
 //! A page that arrives too slowly to be of use is cut off, and the request then asks for small pages.
 
 pub(crate) mod buffers;
+pub(crate) mod cache;
 pub(crate) mod lag;
 mod route;
 mod schedule;
@@ -97,6 +98,7 @@ pub struct RequestTask<Q> {
     pub(crate) slow_turn: Duration,
     /// What it asks of a server that has no route. See [`Request::page_halvings`].
     pub(crate) page_halvings: u8,
+    detour: cache::Detour,
 }
 
 #[derive(Debug)]
@@ -105,6 +107,8 @@ pub enum Event {
     Wake,
     /// A call has ended. Report each exactly once.
     Returned { server: usize, result: Result<Delivery, Fault> },
+    /// A call to a cache has ended, and so has the one beside it.
+    FromCache(cache::CacheReplies),
 }
 
 /// An HTTP reply with status 200.
@@ -156,6 +160,8 @@ pub struct Call {
     pub is_slow_to_connect: Arc<AtomicBool>,
     /// Present if the call asks for a [`troth_model::Attestation`]. A device puts the value of the reply's header here.
     pub attestation: Option<Arc<OnceLock<String>>>,
+    /// A call to make at the same moment, if this one is a request's GET to a cache. [`crate::LightClientOn`] does that.
+    pub beside: Option<Box<Self>>,
 }
 
 #[derive(Debug)]
@@ -248,6 +254,7 @@ impl Call {
             moved_at: Arc::default(),
             is_slow_to_connect: Arc::default(),
             attestation: None,
+            beside: None,
         }
     }
 }
@@ -288,6 +295,7 @@ impl<Q: Question> RequestTask<Q> {
             is_link_slow: false,
             slow_turn: TURN,
             page_halvings: 0,
+            detour: cache::Detour::default(),
         }
     }
 
@@ -345,7 +353,7 @@ impl<Q: Question> RequestTask<Q> {
     }
 
     pub fn step(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
-        let step = self.advance(client, now, event);
+        let step = self.step_with_detour(client, now, event);
         if let Step::Done(_) = step {
             client.memory.turns.end(self.began_at, !self.may_wait(now));
         }
@@ -512,8 +520,6 @@ impl<Q: Question> RequestTask<Q> {
         // A liar's stamp can make every server seem to lag, so at most f are passed over.
         let passes_max = client.selector.faults.min(client.selector.servers() - 1);
         terms.may_lag = self.lagging.contains(&server) || self.lagging.len() >= passes_max;
-        // A cache gets one chance, since it would only give the same reply again.
-        let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
         self.first_server.get_or_insert(server);
         let overlaps = self.is_waiting();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
@@ -528,7 +534,6 @@ impl<Q: Question> RequestTask<Q> {
         let page_halvings =
             if self.is_link_slow && overlaps && !is_probe { Request::PAGE_HALVINGS_MAX } else { page_halvings };
         let request = Request { page_halvings, ..request };
-        let shared = may_share.then(|| client.shared_target(&request, &terms)).flatten();
         let detour = terms.detour();
         let state = State::Called(terms);
         self.attempts.push(Attempt {
@@ -544,10 +549,9 @@ impl<Q: Question> RequestTask<Q> {
         });
 
         let nonce = if let Freshness::Nonce(nonce) = request.freshness { Some(nonce) } else { None };
-        let (path, body) = match shared {
-            Some(_) => (Q::PATH, Vec::new()),
-            None if self.has_ended => (Query::PATH, request.encode()),
-            None => (Q::PATH, self.question_for(server).encode(request)),
+        let (path, body) = match self.has_ended {
+            true => (Query::PATH, request.encode()),
+            false => (Q::PATH, self.question_for(server).encode(request)),
         };
         let least_patience =
             client.limits.patience.max(if self.is_link_slow { self.slow_turn } else { Duration::ZERO });
@@ -575,7 +579,7 @@ impl<Q: Question> RequestTask<Q> {
         if std::mem::take(&mut self.is_staying) {
             self.schedule.rest(Some(now.steady + patience));
         }
-        let target = shared.unwrap_or_else(|| [path, mark].concat());
+        let target = [path, mark].concat();
         // Only the requests of an answer have routes, and go on after a small page.
         let may_shrink = !self.routes.is_empty() && page_halvings < SMALL_PAGE_HALVINGS;
         let arrival_max = may_shrink.then(|| PAGE_TIME_MAX.min(client.limits.max_age / 2));

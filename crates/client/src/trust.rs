@@ -2,6 +2,7 @@
 
 pub mod accept;
 mod addresses;
+pub mod cached;
 pub mod client;
 pub mod clock;
 pub mod cross_checks;

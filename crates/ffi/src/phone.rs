@@ -72,7 +72,7 @@ impl Phone {
         self.core.network().to_string()
     }
 
-    /// The addresses that it asks. Warrants and failures name a server by its place here.
+    /// The addresses that it asks. Warrants and failures name a server by its place here, and a cache by a later number.
     pub fn servers(&self) -> Vec<String> {
         self.servers.clone()
     }

@@ -46,9 +46,12 @@ pub struct Rest {
 #[uniffi::export]
 impl Phone {
     /// Holds every row in memory. `$1` is the first of `parameters`.
-    #[uniffi::method(default(parameters = []))]
-    pub async fn query(self: Arc<Self>, sql: String, parameters: Vec<Cell>) -> Result<Answer> {
-        background::run(async move { self.answer(self.reading(&sql, parameters).await?).await }).await
+    ///
+    /// `cached` says whether the query may go to the network's HTTP caches. Unless it is given, it goes there only if it
+    /// compares no column but those that network.json lists as public.
+    #[uniffi::method(default(parameters = [], cached = None))]
+    pub async fn query(self: Arc<Self>, sql: String, parameters: Vec<Cell>, cached: Option<bool>) -> Result<Answer> {
+        background::run(async move { self.answer(self.reading(&sql, parameters).await?.cached(cached)).await }).await
     }
 
     /// The proven rows of a write's `RETURNING`. Give it the id of the committed transaction, and the write again.
@@ -65,9 +68,18 @@ impl Phone {
     // With `empty_pages`, a caller hears of a long total's size after its first reply. It is off because other callers
     // expect rows in every page but the last. Turn it on to show progress. See journal/2027-01-08-a-budget-of-proof.md.
     /// For an answer of any size. With `empty_pages` each reply gives a page, so that a long total can show its progress.
-    #[uniffi::method(default(parameters = [], empty_pages = false))]
-    pub async fn first_page(self: Arc<Self>, sql: String, parameters: Vec<Cell>, empty_pages: bool) -> Result<Page> {
-        background::run(async move { page(self.reading(&sql, parameters).await?, self, empty_pages).await }).await
+    #[uniffi::method(default(parameters = [], empty_pages = false, cached = None))]
+    pub async fn first_page(
+        self: Arc<Self>,
+        sql: String,
+        parameters: Vec<Cell>,
+        empty_pages: bool,
+        cached: Option<bool>,
+    ) -> Result<Page> {
+        background::run(
+            async move { page(self.reading(&sql, parameters).await?.cached(cached), self, empty_pages).await },
+        )
+        .await
     }
 }
 

@@ -150,6 +150,22 @@ class Reading(WithPhone):
             answer = await self.phone.query(f"SELECT * FROM funds {moment}")
             self.assertIs(answer.warrant.age_proven, is_proven)
 
+    async def test_a_cache_gets_only_the_queries_that_it_may_see(self):
+        # A server answers a cache's calls too. Caches are numbered after the servers.
+        caches = [{"url": cluster().honest[0], "public_columns": ["funds.id"]}]
+        network = json.dumps(json.loads(cluster().network) | {"caches": caches})
+        options = troth.Options(timeout=timedelta(seconds=PATIENCE))
+        for column, cached, is_cached in [
+            ("id", None, True),
+            ("id", False, False),
+            ("charity", None, False),
+            ("charity", True, True),
+        ]:
+            phone = await troth.connect(network, cluster().new_home(), options)
+            warrant = (await phone.query(f"SELECT * FROM funds WHERE {column} = $1", [7], cached=cached)).warrant
+            asked = [warrant.server] + [failure.server for failure in warrant.failures]
+            self.assertEqual((len(cluster().honest) in asked, warrant.age_proven), (is_cached, True))
+
     async def test_the_pages_of_a_long_answer_show_one_height(self):
         pages = [await self.phone.first_page("SELECT id, memo FROM entries WHERE id >= $1 ORDER BY id", [LONG[0]])]
         late = await self.write("INSERT INTO entries VALUES ($1, 1, 8, 'donation', 1, '2026-01-01')", LONG[-1] + 1)

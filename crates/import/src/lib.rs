@@ -108,7 +108,11 @@ struct Import<'a> {
 pub fn run(args: Args) -> Result<ExitCode> {
     let key = args.key.as_deref().filter(|_| !args.dry_run).map(files::key).transpose()?;
     let home = args.connect.home()?;
-    let light_client = args.connect.light_client(Limits { write_patience: Window::TIME, ..Limits::default() })?;
+    let light_client = args.connect.light_client(Limits {
+        write_patience: Window::TIME,
+        cache_use: troth_client::CacheUse::Never,
+        ..Limits::default()
+    })?;
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.block_on(snapshot::present_height(&light_client)).context("cannot look up the present schema")?;
     let catalogue = light_client.catalogue();

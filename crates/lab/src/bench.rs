@@ -98,6 +98,9 @@ pub struct Setting {
     pub distance_ms: u64,
     /// How donors come and go, each with connections of its own. Without this they stay, and share connections.
     pub visits: Option<Visits>,
+    /// Whether nine in ten queries ask one of ten questions.
+    #[serde(default)]
+    pub is_appeal: bool,
     /// Whether the load's clients send no hedged requests. Throttled phones always may.
     pub without_hedging: bool,
     /// If this is set, the load is lean: only so many in a hundred of its queries have their proofs checked.

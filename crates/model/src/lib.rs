@@ -31,7 +31,7 @@ pub use chain::{
     freshness::{CLOCK_SKEW_MAX, Coverage, Freshness, Nonce, Stamp, StampDomain, TimeReading},
     header::Header,
     history::{History, Restart},
-    network::{Checked, Committee, Genesis, Network, Publisher, ServerAddress},
+    network::{Cache, Checked, Committee, Genesis, Network, Publisher, ServerAddress},
     version::{Height, Version},
 };
 pub use compatibility::{OtherVersion, PEER_VERSION, PROGRAM_VERSION, WIRE_VERSION};

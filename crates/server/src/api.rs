@@ -21,6 +21,7 @@ use axum::{
     body::{Body, Bytes},
     extract::{RawQuery, State},
     http::Method,
+    response::IntoResponse,
 };
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -224,7 +225,7 @@ pub fn serve(listener: Listener, threads: Handles, meter: Meter, endpoints: Endp
     connections::serve(listener, threads.io_threads, &table, &handler(api), &begin_reading, validators.as_ref());
 }
 
-/// Queries and writes are nearly all of the requests, so they go straight to their endpoints. The router takes the rest.
+/// Queries, writes and time readings are nearly all of the requests, so they go straight to their endpoints. The router takes the rest.
 fn handler(api: Arc<Api>) -> Handler {
     let router = Router::from(routes())
         .fallback(problem::no_such_path)
@@ -243,6 +244,10 @@ fn handler(api: Arc<Api>) -> Handler {
                 submit(State(api.clone()), Extension(request.admission), flags(), request.body.into())
                     .then(Response::binary)
                     .boxed()
+            }
+            (&Method::POST, "/v1/time") => {
+                let reading = followers::time(State(api.clone()), flags(), request.body.into());
+                async { Response::collect(reading.await.into_response()).await }.boxed()
             }
             _ => request.route(router.clone()).boxed(),
         };

@@ -107,6 +107,7 @@ pub fn found_with<E: From<Error>>(
     };
     let network = Network {
         publishers: publisher_keys.iter().zip(&extras.publishers).map(publisher).collect::<Result<_, Error>>()?,
+        caches: Vec::new(),
         checked: None,
         id: founding.id(),
         servers: https.iter().map(|address| ServerAddress { url: format!("http://{address}") }).collect(),

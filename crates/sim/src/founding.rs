@@ -79,6 +79,7 @@ impl Founded {
         };
         let network = Network {
             publishers: Vec::new(),
+            caches: Vec::new(),
             checked: None,
             id: founding.id(),
             servers: Vec::new(),

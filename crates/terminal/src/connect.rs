@@ -4,7 +4,7 @@ use crate::files;
 use anyhow::{Context, Result};
 use std::{env, path::PathBuf, time::Duration};
 use troth_client::{LightClient, Limits, Servers};
-use troth_model::{Network, ServerAddress};
+use troth_model::{Cache, Network, ServerAddress};
 
 #[derive(clap::Args)]
 #[group(id = "connect")]
@@ -34,14 +34,15 @@ pub struct Args {
     /// Give up on a server that has sent this many MiB of proof without a row, and on the query after a few [default: 256]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     max_proof: Option<u32>,
-    // This spares the servers: nginx answered 98 of 100 like queries by itself. It is off because a reply that is too
-    // old costs a second round trip, and because a phone whose clocks have both stopped can then be shown an old state.
-    // Turn it on behind a cache, where many clients ask the same and their clocks keep running. See journal/mirrors.md
-    // and journal/bugs/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md.
-    /// Ask first in a way that an HTTP cache in front of a server can answer. An answer's age, and so --max-age,
-    /// then rests on this device's clock, and the answer says so
+    // With this, a crowd shares the replies to any query. It is off because a cache then sees queries that may name a person.
+    // Turn it on for queries that anyone may see. See journal/2027-01-10-cached-proofs.md.
+    /// Ask a cache first, even for a query that compares columns which network.json does not list as public.
+    /// With --server, or if the network lists no cache, the servers' addresses are taken for caches
     #[arg(long)]
     cached: bool,
+    /// Ask no cache
+    #[arg(long, conflicts_with = "cached")]
+    uncached: bool,
 }
 
 impl Args {
@@ -49,6 +50,10 @@ impl Args {
         let mut network = files::network(&self.network)?;
         if !self.servers.is_empty() {
             network.servers = self.servers.iter().map(|url| ServerAddress { url: url.clone() }).collect();
+        }
+        if self.cached && (network.caches.is_empty() || !self.servers.is_empty()) {
+            let cache = |server: &ServerAddress| Cache { url: server.url.clone(), public_columns: Vec::new() };
+            network.caches = network.servers.iter().map(cache).collect();
         }
         Ok(network)
     }
@@ -66,7 +71,7 @@ impl Args {
             max_age,
             max_proof_bytes,
             max_answer_age: self.max_answer_age,
-            cached: self.cached,
+            cache_use: if self.cached || self.uncached { self.cached.into() } else { usual.cache_use },
             learns_addresses: self.servers.is_empty(),
             ..usual
         };

@@ -16,9 +16,9 @@ use troth_database::{
     Allowance, Budget, Database, Inadmissible, ProveError, Quota, State, StateBuilder, StateBuilderError, Transition,
 };
 use troth_model::{
-    Catalogue, Committee, Coverage, Datum, Ending, Freshness, Genesis, Header, Height, Network, Nonce, Query, Receipt,
-    Reply, Request, SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction,
-    TransactionId, wire,
+    Catalogue, Committee, Coverage, Datum, Ending, Freshness, Genesis, Hash, Header, Height, Network, Nonce, Query,
+    Receipt, Reply, Request, SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp,
+    Transaction, TransactionId, wire,
 };
 use troth_sql::{Command, Schema};
 use troth_trie::{MemoryBudget, MemoryStore, Store, StoreError};
@@ -139,6 +139,7 @@ impl TestChain {
         let header = Header { height, time, view: height.0, ..founding.header() };
         let network = Network {
             publishers: Vec::new(),
+            caches: Vec::new(),
             checked: None,
             id: founding.id(),
             servers: Vec::new(),
@@ -341,7 +342,16 @@ impl TestChain {
         times: &[(u16, Timestamp)],
         coverage: impl Fn(u16) -> Coverage,
     ) -> TimeReading {
-        let batch = Nonce::batch((0..16).map(|n| if n == 5 { nonce } else { Nonce([100 + n; 32]) }));
+        self.stamp_leaf(nonce.leaf(), times, coverage)
+    }
+
+    /// What `/v1/time` gives for `leaf`.
+    pub fn reading_of_leaf(&self, leaf: Hash, times: &[(u16, Timestamp)]) -> TimeReading {
+        self.stamp_leaf(leaf, times, |_| Coverage::FULL)
+    }
+
+    fn stamp_leaf(&self, leaf: Hash, times: &[(u16, Timestamp)], coverage: impl Fn(u16) -> Coverage) -> TimeReading {
+        let batch = TimeReading::batch((0..16).map(|n| if n == 5 { leaf } else { Nonce([100 + n; 32]).leaf() }));
         let domain = StampDomain::of_epoch(self.trust.history(), self.trust.epoch());
         let stamp = |&(server, time): &(u16, Timestamp)| {
             let header_age_ms = time.since(self.header.time).as_millis().try_into().unwrap_or(u16::MAX);

@@ -31,6 +31,6 @@ pub use certificate::{CertifiedHeader, Validators};
 pub use fork::Fork;
 pub use piece::{Cost, Piece};
 pub use rejection::Rejection;
-pub use scan_results::{ScanResults, past_header, receipt, signer, unproven_piece, verify};
+pub use scan_results::{ScanResults, newest_headers, past_header, receipt, signer, unproven_piece, verify};
 pub use time::Stamped;
 pub use verified::Verified;

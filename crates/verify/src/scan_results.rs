@@ -91,6 +91,23 @@ pub fn past_header(
     Ok(findings.implies(found))
 }
 
+/// Checks the answer to [`Header::query_newest`]. It gives `header`, and then headers that are proven to be its ancestors.
+pub fn newest_headers(
+    count: u64,
+    header: &CertifiedHeader,
+    catalogue: &Catalogue,
+    proofs: &[u8],
+) -> Result<Verified<Vec<Header>>, Rejection> {
+    let findings = verify(&Header::query_newest(count), header, catalogue, proofs)?;
+    let mut found = vec![header.header().clone()];
+    for values in &findings.pieces[0].rows {
+        if let Cell::Bytes(bytes) = row::cell(&row::cells(values), headers::HEADER) {
+            found.push(wire::decode(bytes, bytes.len(), "header")?);
+        }
+    }
+    Ok(findings.implies(found))
+}
+
 /// Reads the answer to one unlinked `scan`, as of a height, under a header that nobody vouches for. It proves nothing.
 /// It is for a server that repairs a segment, and checks the rows against the seal that it has saved.
 pub fn unproven_piece(

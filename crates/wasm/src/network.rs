@@ -3,10 +3,10 @@
 use crate::values::field;
 use hex::FromHex;
 use js_sys::Array;
-use troth_model::{Catalogue, Committee, EpochProof, Genesis, Hash, Network, PublicKey, Publisher, Timestamp};
+use troth_model::{Cache, Catalogue, Committee, EpochProof, Genesis, Hash, Network, PublicKey, Publisher, Timestamp};
 use wasm_bindgen::prelude::*;
 
-/// Nothing read here is believed unless it hashes to the id. The addresses stay with the host.
+/// Nothing read here is believed unless it hashes to the id. The servers' addresses stay with the host.
 pub fn read(file: &JsValue) -> Option<Network> {
     let founding = field(file, "founding");
     let committee = field(&founding, "committee").dyn_into::<Array>().ok().filter(|keys| keys.length() <= 1 << 16)?;
@@ -19,10 +19,12 @@ pub fn read(file: &JsValue) -> Option<Network> {
     let catalogue = bytes(&field(file, "catalogue"))?;
     let epochs = field(file, "epochs");
     let epochs = if epochs.is_undefined() { Vec::new() } else { bytes(&epochs)? };
-    let named = field(file, "publishers").dyn_into::<Array>().unwrap_or_default();
+    let named = list(file, "publishers");
     let publisher =
         |one| Some(Publisher { key: PublicKey(bytes(&field(&one, "key"))?), url: String::new(), file_url: None });
+    let caches = list(file, "caches").iter().map(|one| cache(&one)).collect::<Option<_>>()?;
     Some(Network {
+        caches,
         epochs,
         publishers: named.iter().map(publisher).collect::<Option<_>>()?,
         checked: None,
@@ -32,6 +34,18 @@ pub fn read(file: &JsValue) -> Option<Network> {
         founding,
         catalogue,
     })
+}
+
+fn cache(one: &JsValue) -> Option<Cache> {
+    let mut public_columns = Vec::new();
+    for name in list(one, "public_columns").iter() {
+        public_columns.push(name.as_string()?);
+    }
+    Some(Cache { url: field(one, "url").as_string()?, public_columns })
+}
+
+fn list(object: &JsValue, name: &'static str) -> Array {
+    field(object, name).dyn_into().unwrap_or_default()
 }
 
 fn bytes<T: FromHex>(hex: &JsValue) -> Option<T> {

@@ -21,7 +21,13 @@ pub struct Reading {
 
 #[wasm_bindgen]
 impl Core {
-    pub async fn read(&self, sql: &str, parameters: Vec<JsValue>, cancelled: Promise) -> Result<Reading, Thrown> {
+    pub async fn read(
+        &self,
+        sql: &str,
+        parameters: Vec<JsValue>,
+        cancelled: Promise,
+        cached: Option<bool>,
+    ) -> Result<Reading, Thrown> {
         // A `Session` would do the same, but add its handling of transactions to what a browser downloads.
         let parameters = values::parameters(sql, parameters)?;
         let command = unless(cancelled, self.light_client.parse(sql, &parameters)).await??;
@@ -31,7 +37,7 @@ impl Core {
             Command::Explain(plan) => troth_client::PagedQuery::explaining(plan, &catalogue),
             _ => return Err(invalid("this is not a query; use `write` or `transact`")),
         };
-        Ok(Reading::new(self, reading, None))
+        Ok(Reading::new(self, reading.cached(cached), None))
     }
 }
 

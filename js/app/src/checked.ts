@@ -64,8 +64,9 @@ for (const event of ["pointerdown", "keydown", "scroll", "visibilitychange", "ha
 /**
  * Asks `question`, and again whenever `subject` or `extent` changes. The answer about another subject is dropped at
  * once. One about the same subject stays until the next has come. A view asks one question, so that it shows one height.
+ * No statement of a question that `isPrivate` goes to a cache.
  */
-export function useChecked<T>(question: Question<T>, subject: string, extent?: unknown): Checked<T> {
+export function useChecked<T>(question: Question<T>, subject: string, extent?: unknown, isPrivate = false): Checked<T> {
   const [state, setState] = useState<Checked<T> & { subject: string }>({ subject });
   const now = useCell(epoch);
 
@@ -88,7 +89,8 @@ export function useChecked<T>(question: Question<T>, subject: string, extent?: u
       }
       try {
         const onProgress = (progress: Progress) => update((old) => ({ ...old, progress }));
-        const answer = answerOf(await question(atOneHeight(warrants, { signal: stop.signal, onProgress }), show));
+        const options = { signal: stop.signal, onProgress, cached: isPrivate ? false : undefined };
+        const answer = answerOf(await question(atOneHeight(warrants, options), show));
         update(() => ({ answer }));
         if (warrants.length) answered();
         dueMs = elapsedMs() + REFRESH_MS;

@@ -4,6 +4,7 @@ import { connect, type Phone } from "troth";
 import { remember } from "./remember";
 
 const STORED = "openhand.server";
+const PRECONNECTED_CACHES_MAX = 3;
 
 /** The phone asks first the server that last proved it an answer, or one at random, and then chooses as it always does. */
 export async function connectWithHeadStart(network: string): Promise<Phone> {
@@ -15,17 +16,24 @@ export async function connectWithHeadStart(network: string): Promise<Phone> {
   return phone;
 }
 
-export function rememberServer(url = "") {
-  if (url !== localStorage.getItem(STORED)) remember(STORED, url);
+export function rememberServer(url?: string) {
+  if (url && url !== localStorage.getItem(STORED)) remember(STORED, url);
+}
+
+function hint({ url }: { url: string }) {
+  const link = { rel: "preconnect", href: url, crossOrigin: "anonymous" };
+  document.head.append(Object.assign(document.createElement("link"), link));
 }
 
 function preconnect(network: string): number | undefined {
   try {
-    const urls: string[] = JSON.parse(network).servers.map(({ url }: { url: string }) => url.replace(/\/+$/, ""));
+    const { servers, caches = [] } = JSON.parse(network);
+    // In an appeal, a handshake from each visitor would cost the servers more than all the queries do.
+    if (caches.length) return void caches.slice(0, PRECONNECTED_CACHES_MAX).forEach(hint);
+    const urls: string[] = servers.map(({ url }: { url: string }) => url.replace(/\/+$/, ""));
     const last = urls.indexOf(localStorage.getItem(STORED) ?? "");
     const server = last < 0 ? Math.floor(Math.random() * urls.length) : last;
-    const hint = { rel: "preconnect", href: urls[server], crossOrigin: "anonymous" };
-    document.head.append(Object.assign(document.createElement("link"), hint));
+    hint(servers[server]);
     return server;
   } catch {
     // `connect` will say what is wrong with the file.

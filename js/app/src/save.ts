@@ -50,7 +50,7 @@ export async function saveCsv(
   /** Returns the block that the rows are of. */
   async function write(statement: Sql, complete: (row: Row) => Row) {
     let block = 0n;
-    for await (const page of trusted.phone.pages<Row>(statement, { signal })) {
+    for await (const page of trusted.phone.pages<Row>(statement, { signal, cached: false })) {
       if (!columns.length) {
         columns = [
           ...page.columns.map(({ name }) => name),
@@ -87,7 +87,7 @@ export async function saveProof(
   { statement, addition, past }: Saved,
   signal: AbortSignal,
 ): Promise<Done> {
-  const prove = (statement: Sql) => witness(trusted.phone.query(statement, { signal, keepProof: true }));
+  const prove = (statement: Sql) => witness(trusted.phone.query(statement, { signal, keepProof: true, cached: false }));
   const remarks = past ? [PAST_REMARK] : [];
   const present = await prove(addition?.joined ?? statement).catch((error) => {
     if (!addition || !(error instanceof TrothError && error.message.includes("bytes of memory"))) throw error;

@@ -17,7 +17,7 @@ export async function statementFile(
   signal: AbortSignal,
 ): Promise<Saved> {
   const { has, savedName } = await columnsOf(sql`entries`, signal);
-  const ask = atOneHeight([], { signal });
+  const ask = atOneHeight([], { signal, cached: false });
   await ask(() => sql`SELECT id FROM entries LIMIT 1`);
   const column = savedName("reversed_by");
   const [present, past] = await Promise.all([

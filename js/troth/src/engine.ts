@@ -36,6 +36,7 @@ export interface Statement extends ReturnType<typeof Sql.spell> {
   /** The id of the transaction in which it has committed, if it is a write whose rows are wanted. */
   committedIn?: string;
   keepProof: boolean;
+  cached?: boolean;
 }
 
 /** What one reply has added to an answer, which may be no rows. */
@@ -110,13 +111,13 @@ export class LocalEngine {
 
   /** Gives a query's first step, or nothing for a transaction's write. */
   async start(handle: number, statement: Statement, cancelled: Promise<void>): Promise<Step | undefined> {
-    const { text, parameters, draft, committedIn, keepProof } = statement;
+    const { text, parameters, draft, committedIn, keepProof, cached } = statement;
     if (draft !== undefined || committedIn !== undefined) await this.#loadWrites(cancelled);
     const reading = await (draft !== undefined
       ? this.#draft(draft).run(text, parameters, cancelled)
       : committedIn !== undefined
         ? this.#core.returned(committedIn, text, parameters, cancelled)
-        : this.#core.read(text, parameters, cancelled));
+        : this.#core.read(text, parameters, cancelled, cached));
     if (!reading) return undefined;
     const columns = reading.columns();
     this.#queries.set(handle, { reading, columns, keepProof });

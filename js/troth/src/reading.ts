@@ -9,6 +9,11 @@ import type { Answer, Cancellable, Failure, Page, Progress } from "./types.js";
 export interface PageOptions extends Cancellable {
   /** It is called after each reply but the last, so never for an answer of one reply. */
   onProgress?: (progress: Progress) => void;
+  /**
+   * Whether the query may go to the network's HTTP caches. Unless this is given, it goes there only if it compares no
+   * column but those that `network.json` lists as public. Say `false` for a query that could identify its user.
+   */
+  cached?: boolean;
 }
 
 export interface QueryOptions extends PageOptions {
@@ -34,10 +39,10 @@ export async function inTransaction<Row>(engine: Engine, statement: Sql, options
 export async function* inPages<Row>(
   engine: Engine,
   statement: Sql,
-  { signal, onProgress }: PageOptions,
+  { signal, onProgress, cached }: PageOptions,
 ): AsyncGenerator<Page<Row>> {
   const untold: Failure[] = [];
-  for await (const step of steps(engine, statement, { signal, onProgress })) {
+  for await (const step of steps(engine, statement, { signal, onProgress, cached })) {
     const { columns, failures, warrant } = step;
     untold.push(...failures);
     if (step.rows.count === 0 && !warrant) continue;
@@ -57,8 +62,8 @@ async function allSteps(engine: Engine, statement: Sql, options: StepOptions): P
 const abandoned = new FinalizationRegistry<[Engine, number]>(([engine, handle]) => tell(engine.close(handle)));
 
 async function* steps(engine: Engine, statement: Sql, options: StepOptions) {
-  const { signal, draft, committedIn, keepProof = false, onProgress } = options;
-  const spelt = { ...Sql.spell(statement), draft, committedIn, keepProof };
+  const { signal, draft, committedIn, keepProof = false, onProgress, cached } = options;
+  const spelt = { ...Sql.spell(statement), draft, committedIn, keepProof, cached };
   const handle = newHandle();
   let step: Step | undefined;
   abandoned.register(spelt, [engine, handle], spelt);

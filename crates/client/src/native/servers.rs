@@ -41,6 +41,7 @@ const STATUS_BYTES_MAX: usize = 64 << 10;
 pub struct Servers {
     pub(super) signature_cache: Arc<SignatureCache>,
     servers: Arc<[Server]>,
+    caches: Arc<[Server]>,
     watcher: Watcher,
     credentials: Option<Credentials>,
     accepts_stale: bool,
@@ -325,14 +326,13 @@ impl Servers {
             return Err(SetupError::NoServers);
         }
         let (http, tcp) = (HttpClient::new(&network.tls_roots)?, WatchedConnector::default());
-        let servers = network
-            .servers
-            .iter()
-            .map(|address| Server::new(&address.url, http.apart(&tcp, usize::MAX)))
-            .collect::<Result<_, _>>()?;
+        let server = |url| Server::new(url, http.apart(&tcp, usize::MAX));
+        let servers = network.servers.iter().map(|address| server(&address.url)).collect::<Result<_, _>>()?;
+        let caches = network.caches.iter().map(|cache| server(&cache.url)).collect::<Result<_, _>>()?;
         Ok(Self {
             signature_cache: SignatureCache::new(network)?.into(),
             servers,
+            caches,
             watcher: Watcher::default(),
             credentials: None,
             accepts_stale: false,
@@ -379,7 +379,15 @@ impl Servers {
         let tcp =
             WatchedConnector { watcher: self.watcher.clone(), timeout: Arc::default(), is_browser: self.is_browser };
         let apart = |server: &Server| Server { pool: server.pool.apart(&tcp, idle_max), ..server.clone() };
-        Self { servers: self.servers.iter().map(apart).collect(), ..self.clone() }
+        let [servers, caches] = [&self.servers, &self.caches].map(|places| places.iter().map(apart).collect());
+        Self { servers, caches, ..self.clone() }
+    }
+
+    /// The same, but it reaches the caches by the connections of `other`.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_caches_of(self, other: &Self) -> Self {
+        Self { caches: other.caches.clone(), ..self }
     }
 
     /// The same servers, as they are reached in `environment`.
@@ -387,7 +395,8 @@ impl Servers {
     #[must_use]
     pub fn within(self, environment: &Environment) -> Self {
         let within = |server: &Server| Server { environment: environment.clone(), ..server.clone() };
-        Self { servers: self.servers.iter().map(within).collect(), ..self }
+        let [servers, caches] = [&self.servers, &self.caches].map(|places| places.iter().map(within).collect());
+        Self { servers, caches, ..self }
     }
 
     #[doc(hidden)]
@@ -445,7 +454,7 @@ impl Servers {
     /// Makes one call that may take `time_max`, and adds to `heard` as the bytes of the reply arrive. Nothing is checked.
     pub async fn send_within(&self, time_max: Duration, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         self.watcher.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
-        let (server, called) = (&self.servers[call.server], Instant::now());
+        let (server, called) = (self.place(call.server), Instant::now());
         let (bytes_max, promised, moved_at) = (call.bytes_max, call.promised.clone(), call.moved_at.clone());
         let attestation = call.attestation.clone();
         let note_head = |reply: &Arriving| {
@@ -472,12 +481,17 @@ impl Servers {
 
     /// Makes one call, and waits only for the head of its reply. The caller must limit its time and its bytes.
     pub async fn begin(&self, call: Call) -> Result<Arriving, Fault> {
-        self.servers[call.server].begin(self.request(call)).await
+        self.place(call.server).begin(self.request(call)).await
+    }
+
+    /// Caches are numbered after the servers.
+    fn place(&self, number: usize) -> &Server {
+        self.servers.get(number).unwrap_or_else(|| &self.caches[number - self.servers.len()])
     }
 
     fn request(&self, call: Call) -> hyper::http::Result<Request<Full<Bytes>>> {
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
-        let listed = &self.servers[call.server].url;
+        let listed = &self.place(call.server).url;
         let url = call.url_instead_of(listed);
         let mut request = Request::builder().method(method).uri(url.to_owned() + &call.target);
         // A learnt URL may be another validator's, which could replay the credential to the one that it was made for.

@@ -100,7 +100,12 @@ impl PagedQuery {
         if query.as_of == Moment::Now || self.pinned_date.is_some() {
             self.age_max = client.limits.max_answer_age;
         }
+        let is_for_write = self.earlier_writes.is_some() || self.write.is_some() || self.check.is_some();
+        let is_first_page = !may_overlap && query.scans.iter().all(|scan| scan.after.is_empty());
         let mut task = RequestTask::within(timeout, query, client, now).routed(routes, may_overlap);
+        if is_first_page && !is_for_write && !std::mem::replace(&mut self.has_tried_caches, true) {
+            task = task.through_caches(self.cache_use.unwrap_or(client.limits.cache_use), client);
+        }
         if self.replies() > 0 {
             task.expect_later_page();
         }

@@ -63,6 +63,7 @@ impl Stage {
         let founding = Genesis { time: START, committee, catalogue: catalogue.hash(), tries: tries(&catalogue).hash() };
         let network = Network {
             publishers: Vec::new(),
+            caches: Vec::new(),
             checked: None,
             id: founding.id(),
             servers: Vec::new(),

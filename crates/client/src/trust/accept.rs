@@ -4,32 +4,30 @@
 use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};
 use std::{sync::Arc, time::Duration};
-use troth_model::{Catalogue, EpochProof, Freshness, Height, Moment, Query, Reply, Request, Restart, TimeReading};
+use troth_model::{Catalogue, EpochProof, Freshness, Hash, Height, Moment, Reply, Request, Restart, TimeReading};
 use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
 pub(crate) const DETOUR: Duration = Duration::from_millis(100);
-/// Written out, it fits in the URLs that caches allow.
-const SHARED_BYTES_MAX: usize = 2000;
 /// Longer than any age, but time can still be added to it.
 const UNKNOWN_AGE: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// A reply's answer, the most that its age can be, and its catalogue.
-type Judged<T> = (Verified<T>, Duration, Arc<Catalogue>);
+pub(crate) type Judged<T> = (Verified<T>, Duration, Arc<Catalogue>);
 
 /// What one call asked, which its reply is held to.
 #[derive(Clone, Debug)]
 pub(crate) struct Terms {
     pub sent: Now,
     pub freshness: Freshness,
-    floor: Height,
+    pub floor: Height,
     epoch: u64,
     /// The newest header when the request was made. The reply must show that it descends from it.
     left_at: Option<CertifiedHeader>,
+    /// The hashes of headers that another reply has proven to be that one, or to descend from it. Their children need no lineage.
+    pub(super) descendants: Vec<Hash>,
     /// The catalogue that the request named, which the reply need not carry. The client may have a newer one by then.
     catalogue: Arc<Catalogue>,
     wakings: u32,
-    /// Whether only a time reading can show that the answer is not out of date.
-    may_go_stale: bool,
     /// Whether other servers may be sending pages of the same answer meanwhile.
     pub may_overlap: bool,
     /// Whether the reply will do even if other servers are well ahead of it.
@@ -71,12 +69,9 @@ impl Client {
         now: Now,
     ) -> (Request, Terms) {
         let held_for = self.clock.held_for(now);
-        let may_go_stale = !may_overlap && question.may_go_stale(self.memory.floor());
-        // The answer will count as no newer than the reading, and must still be within the caller's limit when it ends.
-        let held_max = self.limits.max_age.min(self.limits.max_answer_age.map_or(Duration::MAX, |most| most / 2));
         // Both of the phone's clocks may have stood still, and nothing on the phone would show it. Only a new nonce rules
-        // out a replay of what was current then. A cache does nothing but replay, so whoever uses one trusts those clocks.
-        let needs_reading = needs_reading || may_go_stale && (!self.limits.cached || held_for > Some(held_max));
+        // out a replay of what was current then.
+        let needs_reading = needs_reading || !may_overlap && question.may_go_stale(self.memory.floor());
         let freshness = match held_for {
             _ if self.is_strict_about(question) && !may_overlap && unlinked.is_none() => {
                 Freshness::Strict(self.clock.draw())
@@ -101,22 +96,13 @@ impl Client {
                 floor,
                 epoch,
                 left_at,
+                descendants: Vec::new(),
                 catalogue,
                 wakings,
-                may_go_stale,
                 may_overlap,
                 may_lag: true,
             },
         )
-    }
-
-    /// The target of a GET that every phone with this question and floor would make, if there is one and it is wanted.
-    pub(crate) fn shared_target(&self, request: &Request, terms: &Terms) -> Option<String> {
-        if !self.limits.cached || terms.may_overlap || request.freshness != Freshness::Known {
-            return None;
-        }
-        let bytes = request.encode();
-        (bytes.len() <= SHARED_BYTES_MAX).then(|| format!("{}?request={}", Query::PATH, hex::encode(bytes)))
     }
 
     /// Judges a reply by what is known at this moment.
@@ -127,10 +113,7 @@ impl Client {
         terms: &Terms,
         now: Now,
     ) -> Result<Judged<Q::Answer>, Fault> {
-        self.follow(reply.epochs, terms.epoch)?;
-        let header = self.certify_current(&reply, terms)?;
-        let catalogue = terms.catalogue_of(&header, reply.catalogue)?;
-        self.check_history(&header, terms, &catalogue, reply.lineage)?;
+        let (header, catalogue) = self.check_header(&reply, terms)?;
         let answer = question.check(&header, &catalogue, reply.proofs)?;
         // An answer of many pages shows the height of its first, so it may end after a newer header anyway. If its pages
         // could overtake each other, every second opinion might cost the leading attempt a round trip.
@@ -143,15 +126,9 @@ impl Client {
         } else {
             let is_timeless = Q::is_timeless(&answer);
             let reading = reply.reading.as_ref().filter(|_| terms.freshness != Freshness::Known);
-            let (fix, mut age) = self.check_age(&header, terms, reading, is_timeless, now)?;
+            let (fix, age) = self.check_age(&header, terms, reading, is_timeless, now)?;
             if question.is_about_now() {
                 self.check_lag(header.header(), age, reading, terms.may_lag, now)?;
-            }
-            // Clocks that were fast after a reading may have dated this header, and been put right since. Only a later
-            // reading would show that. So the answer may lack any write since the reading, whatever its header's date.
-            if terms.may_go_stale && terms.freshness == Freshness::Known && !is_timeless {
-                age =
-                    age.max(self.clock.held_for(now).filter(|&held| held <= self.limits.max_age).ok_or(Fault::Lapsed)?);
             }
             (Some(fix), age)
         };
@@ -177,6 +154,19 @@ impl Client {
         }
         self.clock.fix = fix;
         Ok((answer, age, catalogue))
+    }
+
+    /// Checks that the header of `reply` is certified, is of the newest epoch, and continues the history that the client knows.
+    pub(super) fn check_header(
+        &mut self,
+        reply: &Reply,
+        terms: &Terms,
+    ) -> Result<(CertifiedHeader, Arc<Catalogue>), Fault> {
+        self.follow(reply.epochs, terms.epoch)?;
+        let header = self.certify_current(reply, terms)?;
+        let catalogue = terms.catalogue_of(&header, reply.catalogue)?;
+        self.check_history(&header, terms, &catalogue, reply.lineage)?;
+        Ok((header, catalogue))
     }
 
     /// Checks that the reply in `body`, which was not accepted, would have settled `question`. The client learns nothing by it.
@@ -248,7 +238,7 @@ impl Client {
         if got < terms.floor {
             return Err(Fault::Stale { got, seen });
         }
-        if let Some(left_at) = &terms.left_at {
+        if let Some(left_at) = terms.left_at.as_ref().filter(|_| !terms.descendants.contains(&header.header().parent)) {
             self.memory.fork = Fork::by_lineage(left_at, header, catalogue, lineage)?;
         }
         match self.memory.fork {

@@ -1,7 +1,8 @@
 //! All that one phone knows. `accept` says which replies it accepts.
 
 use crate::{
-    Now, SignatureCache, TrustedState,
+    CacheUse, Now, SignatureCache, TrustedState,
+    request::cache::CacheStanding,
     selector::ServerSelector,
     trust::{addresses::Dialling, clock::Clock, cross_checks::CrossChecks},
 };
@@ -26,6 +27,9 @@ pub struct Client {
     pub(crate) clock: Clock,
     pub(crate) limits: Limits,
     pub(crate) selector: ServerSelector,
+    /// One for each cache, and which of them it asks first.
+    pub(crate) caches: Vec<CacheStanding>,
+    pub(crate) first_cache: usize,
     pub(crate) dialling: Dialling,
     pub(crate) cross_checks: CrossChecks,
     /// From when, and for how long, its caller has vouched for the committee of its `network.json`.
@@ -60,19 +64,14 @@ pub struct Limits {
     // journal/bugs/2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md.
     /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
     pub strict: bool,
-    // This spares the servers: nginx answered 98 of 100 like queries by itself. It is off because a reply that is too
-    // old costs a second round trip, and because a phone whose clocks have both stopped can then be shown an old state.
-    // Turn it on behind a cache, where many clients ask the same and their clocks keep running. See journal/mirrors.md
-    // and journal/bugs/2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md.
-    /// Whether to ask first in a way that an HTTP cache can answer. What it gives is checked like any reply, but
-    /// it has no nonce, so its age is right only if one of the phone's clocks has kept going since the last time reading.
-    pub cached: bool,
+    /// Which queries go first to the caches that `network.json` lists. A cache's answer is proven as a server's is.
+    pub cache_use: CacheUse,
     /// The least time to wait for a server's answer before asking another as well. A slow link adds to it.
     pub patience: Duration,
     /// Whether to send hedged requests. Without them, another server is asked only when the last one has failed or has
     /// had its whole turn. A benchmark switches them off to measure what they cost.
     pub hedging: bool,
-    /// Whether to use the addresses that the chain lists for validators that have joined or moved. Switch it off if the
+    /// Whether to use the addresses that the chain lists for validators that have joined or moved, and the caches. Switch it off if the
     /// client's addresses are not those of `network.json`, and it must call no others.
     pub learns_addresses: bool,
     /// How long to wait for a receipt, which has to wait for a block.
@@ -90,7 +89,7 @@ impl Default for Limits {
             max_proof_bytes: AnswerBudget::default().proof_bytes,
             undated: false,
             strict: false,
-            cached: false,
+            cache_use: CacheUse::default(),
             patience: Duration::from_millis(200),
             hedging: true,
             learns_addresses: true,
@@ -126,6 +125,8 @@ impl Client {
         Self {
             memory: TrustedState::blank(&signature_cache),
             cross_checks: signature_cache.cross_checks.clone(),
+            caches: vec![CacheStanding::default(); signature_cache.caches.len()],
+            first_cache: usize::from(seed as u16),
             signature_cache,
             first_seen: None,
             clock,

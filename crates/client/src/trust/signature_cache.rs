@@ -6,7 +6,7 @@
 use super::cross_checks::CrossChecks;
 use std::sync::{Arc, RwLock};
 use troth_model::{
-    BacklogNote, Catalogue, EpochProof, Header, Height, Network, Nonce, PublicKey, Reply, TimeReading, Timestamp,
+    BacklogNote, Cache, Catalogue, EpochProof, Header, Height, Network, Nonce, PublicKey, Reply, TimeReading, Timestamp,
 };
 use troth_verify::{CertifiedHeader, Rejection, Stamped, TrustAnchor};
 
@@ -25,6 +25,7 @@ pub struct SignatureCache {
     pub(crate) cross_checks: CrossChecks,
     /// The keys of the publishers that `network.json` names.
     pub(crate) publishers: Vec<PublicKey>,
+    pub(crate) caches: Vec<Cache>,
     recent: [RwLock<Option<CertifiedHeader>>; RECENT],
     batches: [RwLock<Option<Stamped>>; BATCHES],
     notes: [RwLock<Option<BacklogNote>>; NOTES],
@@ -40,6 +41,7 @@ impl SignatureCache {
             newest,
             cross_checks: CrossChecks::default(),
             publishers: network.publishers.iter().map(|publisher| publisher.key).collect(),
+            caches: network.caches.clone(),
             recent,
             batches,
             notes,

@@ -31,6 +31,12 @@ pub struct Figures {
     pub failed_after_ms: Percentiles,
     /// Answers that came only after some server had failed, refused or lied.
     pub rerouted: u64,
+    /// Answers that came through a cache, whether or not it had kept them.
+    pub from_caches: u64,
+    /// Answers whose ages rest on the load's own clock.
+    pub unproven_ages: u64,
+    /// Of the accepted replies, with their time readings and HTTP's own lines.
+    pub reply_bytes_per_query: u64,
     /// By the servers' own word. Absent without the first load machine's share.
     #[serde(flatten)]
     pub server_costs: Option<ServerCosts>,
@@ -160,6 +166,9 @@ impl Figures {
             failed_after_ms: tally.failing.percentiles(),
             unchecked_proofs: tally.unchecked_proofs,
             rerouted: tally.rerouted,
+            from_caches: tally.header_age.range(run.servers..).map(|(_, ages)| ages.count()).sum(),
+            unproven_ages: tally.unproven_ages,
+            reply_bytes_per_query: tally.reply_bytes / queries.all.count.max(1),
             server_costs: run.watch.server_costs(&seconds),
             // One machine's share holds only some of the rows that the servers wrote.
             per_row: run.watch.per_row(&seconds, rows).filter(|_| run.missing_machines().is_empty()),

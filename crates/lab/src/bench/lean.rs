@@ -60,7 +60,7 @@ impl Skimmer {
     pub async fn ask(&self, client: &LightClient, sql: &str) -> Result<Warrant, OpenhandError> {
         let answer = Answer::new(openhand::plan(client, sql)?, AnswerBudget::default());
         let query = answer.next_query().ok_or(OpenhandError::NotA("query of a table"))?;
-        Ok(client.request(Skimmed { query, skimmer: self }).await?.warrant)
+        Ok(client.request_through_caches(Skimmed { query, skimmer: self }).await?.warrant)
     }
 
     /// There is none for a proof of under half the size, whose own results will be quicker to copy.

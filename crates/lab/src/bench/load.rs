@@ -172,7 +172,7 @@ impl Crowd {
         // The wait counts as this machine's lateness.
         let has_socket = turn.has_room && self.wait_for_socket().await;
         let sent = self.log.now();
-        let question = self.ledger.question(turn.n, self.writes.expected_by(turn.due) as u64, &self.load.classes);
+        let question = self.question(turn.n, turn.due);
         // Drawn, because every fifth would always fall to the same phones, and of five machines to the same one.
         let mut dice = Dice::new(self.ledger.seed(), Stream::Waking, turn.n);
         let wakes = dice.percent(WAKING_PERCENT);
@@ -208,7 +208,7 @@ impl Crowd {
             let has_socket = !must_connect || turn.has_room && self.wait_for_socket().await;
             let sent = self.log.now();
             let number = turn.n * visitors::QUERIES.end + query;
-            let question = self.ledger.question(number, self.writes.expected_by(due) as u64, &self.load.classes);
+            let question = self.question(number, due);
             let asking = self.asking(&question, &mut dice);
             let answer = if !turn.has_room {
                 Err(Failure::overflow())
@@ -239,6 +239,11 @@ impl Crowd {
                 return;
             }
         }
+    }
+
+    fn question(&self, n: u64, due: Duration) -> Question {
+        let hot = self.load.setting.is_appeal.then(|| self.ledger.question_of_appeal(n)).flatten();
+        hot.unwrap_or_else(|| self.ledger.question(n, self.writes.expected_by(due) as u64, &self.load.classes))
     }
 
     fn asking<'a>(&self, question: &'a Question, dice: &mut Dice) -> Asking<'a> {
@@ -311,7 +316,9 @@ impl Crowd {
             log.saw(Work::Queries, sighting);
         });
         let servers = if is_browser { servers.like_a_browser() } else { servers };
-        let phone = LightClient::new(&servers.apart(usize::MAX), self.load.setting.limits());
+        // Visitors share their connections to caches. One machine could not hold them all, and they cost no server anything.
+        let phone =
+            LightClient::new(&servers.apart(usize::MAX).with_caches_of(&self.servers), self.load.setting.limits());
         OwnClient { phone, open_sockets }
     }
 

@@ -164,6 +164,8 @@ impl Record {
         }
         if let Ok(Answered { warrant, rows }) = answer {
             tally.unchecked_proofs += u64::from(rows.is_none());
+            tally.unproven_ages += u64::from(!warrant.age_proven);
+            tally.reply_bytes += warrant.wire_bytes;
             tally.rerouted += u64::from(!warrant.failures.is_empty());
             tally.header_age.entry(warrant.server).or_default().add_wait(Some(warrant.age));
             second.add_answers(warrant.server, 1, warrant.age.as_millis() as u64);

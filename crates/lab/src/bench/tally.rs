@@ -34,6 +34,11 @@ pub struct Tally {
     /// The answers whose proofs a lean load did not check.
     #[serde(default)]
     pub unchecked_proofs: u64,
+    #[serde(default)]
+    pub unproven_ages: u64,
+    /// Of the accepted replies.
+    #[serde(default)]
+    pub reply_bytes: u64,
     pub visits: u64,
     #[serde(default)]
     pub browsers: u64,
@@ -156,6 +161,8 @@ impl AddAssign<&Self> for Tally {
         self.lateness += &other.lateness;
         self.rerouted += other.rerouted;
         self.unchecked_proofs += other.unchecked_proofs;
+        self.unproven_ages += other.unproven_ages;
+        self.reply_bytes += other.reply_bytes;
         self.visits += other.visits;
         self.browsers += other.browsers;
         self.thinking += &other.thinking;

@@ -76,6 +76,11 @@ pub struct Args {
     /// Only these, in their usual proportions: page, mine, free, total, row, whole
     #[arg(long, value_name = "CLASS", value_delimiter = ',', conflicts_with = "work")]
     classes: Vec<Class>,
+    // This shows what caches save. It is a measurement, and has no gain. scripts/appeal turns it on. See
+    // journal/2027-01-10-cached-proofs.md.
+    /// Nine in ten queries ask for the page of one of the ten busiest funds
+    #[arg(long, conflicts_with = "work")]
+    appeal: bool,
     // This shows what a hostile member costs the others: their writes' p99 last rose 1.4 times. It is off because the
     // usual load is honest. Turn it on after a change to the members' shares or to the prices of work. See
     // journal/fair-shares.md.
@@ -335,6 +340,7 @@ impl Args {
             phones,
             distance_ms: distance,
             visits,
+            is_appeal: self.appeal,
             without_hedging: no_hedging,
             checked_percent: self.lean,
             machine,

@@ -1,7 +1,7 @@
 //! What a quorum signs.
 
 use crate::{
-    Condition, Domain, Hash, HeaderId, Height, History, Moment, Order, Query, Rows, Scan, Timestamp, digest,
+    Condition, Domain, Hash, HeaderId, Height, History, Moment, Order, Query, Rows, Scan, Sort, Timestamp, digest,
     system::headers, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -49,6 +49,12 @@ impl Header {
         let condition = Condition::equal(headers::HEIGHT, i64::try_from(height.0).unwrap_or(i64::MAX).into());
         let rows = Some(Rows { order: Order(Vec::new()), limit: None });
         Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(headers::TABLE, condition) }] }
+    }
+
+    /// Looks up the last `count` headers that a state holds.
+    pub fn query_newest(count: u64) -> Query {
+        let rows = Some(Rows { order: Order(vec![Sort::descending(headers::HEIGHT)]), limit: Some(count) });
+        Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(headers::TABLE, Condition::TRUE) }] }
     }
 
     /// Whether it takes a lookup to show what this history holds at `height`. A header names its own parent.

@@ -1,6 +1,8 @@
 //! How a network began, and so all that a client must take on trust.
 
-use crate::{Domain, Hash, Header, Height, History, PublicKey, Timestamp, digest, wire};
+use crate::{
+    Catalogue, ColumnId, Domain, Hash, Header, Height, History, PublicKey, Query, Scan, Timestamp, digest, wire,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +89,9 @@ pub struct Network {
     /// Those whose [`crate::Attestation`] spares a client its cross-check. They are not part of the id, but they are trusted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub publishers: Vec<Publisher>,
+    /// HTTP caches in front of mirrors or validators. Like the addresses, they are not trusted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub caches: Vec<Cache>,
     /// Set by the publisher that wrote the file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checked: Option<Checked>,
@@ -105,6 +110,32 @@ pub struct Publisher {
 impl Publisher {
     /// Where it serves the `network.json` that it keeps, for a web host on another machine to copy.
     pub const FILE_PATH: &str = "/network.json";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cache {
+    pub url: String,
+    /// The columns by which a query may choose rows and still go to this cache, each as `table.column`, or as `column` for
+    /// every table. A column whose values identify a person does not belong here.
+    #[serde(default)]
+    pub public_columns: Vec<String>,
+}
+
+impl Cache {
+    /// Whether the conditions of `query` mention only public columns.
+    pub fn may_see(&self, query: &Query, catalogue: &Catalogue) -> bool {
+        let is_public = |scan: &Scan| {
+            let Some(table) = catalogue.table(scan.table) else { return false };
+            let is_listed = |column: ColumnId| {
+                self.public_columns.iter().any(|listed| {
+                    let unqualified = listed.strip_prefix(&*table.name).and_then(|rest| rest.strip_prefix('.'));
+                    unqualified.unwrap_or(listed) == table.columns[column.index()].name
+                })
+            };
+            table.mentioned_by(&scan.condition).all(is_listed)
+        };
+        query.scans.iter().all(is_public)
+    }
 }
 
 /// When a quorum last confirmed the file's committee, and until when that cannot have retired. Both are by the network's time.

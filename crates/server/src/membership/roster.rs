@@ -222,9 +222,10 @@ impl Roster {
 
     #[cfg(test)]
     pub fn of_founding(founding: &troth_model::Genesis, catalogue: &troth_model::Catalogue) -> Self {
-        let (servers, tls_roots, epochs, publishers, checked) = Default::default();
+        let (servers, tls_roots, epochs, publishers, caches, checked) = Default::default();
         let (id, founding, catalogue) = (founding.id(), founding.clone(), catalogue.bytes().into());
-        Self::in_memory(&Network { id, servers, tls_roots, founding, catalogue, epochs, publishers, checked }).unwrap()
+        Self::in_memory(&Network { id, servers, tls_roots, founding, catalogue, epochs, publishers, caches, checked })
+            .unwrap()
     }
 
     /// Takes the addresses and the proofs of a `network.json` that an operator has put in the place of the last.

@@ -1,7 +1,7 @@
 //! Whatever the client's own clocks say.
 
 use crate::*;
-use troth_model::{Coverage, Nonce, SecretKey};
+use troth_model::{Coverage, Height, Moment, Nonce, SecretKey};
 
 const KINDS: usize = 6;
 
@@ -27,7 +27,7 @@ fn lie(kind: usize, old: &TestChain, request: &Request, time: Timestamp) -> Vec<
 }
 
 /// The network, and the same a week later, when it has one note.
-fn a_week_apart() -> (TestChain, TestChain) {
+pub fn a_week_apart() -> (TestChain, TestChain) {
     let (old, mut new) = (chain(5), chain(5));
     new.commit_at(old.header().time.after(WEEK), &[]);
     new.write(0, "INSERT INTO notes VALUES (1)");
@@ -95,8 +95,8 @@ fn a_phone_whose_clocks_both_stopped_and_that_knows_that_it_woke() {
     });
 }
 
-fn frozen_for_a_week(old: &TestChain, new: &TestChain, limits: Limits) -> TestClient {
-    let mut light_client = TestClient::new(old, 12, limits);
+fn frozen_for_a_week(old: &TestChain, new: &TestChain) -> TestClient {
+    let mut light_client = TestClient::new(old, 12, Limits::default());
     light_client.ask_of(notes(old), old).unwrap();
     light_client.time = new.header().time;
     light_client
@@ -105,56 +105,33 @@ fn frozen_for_a_week(old: &TestChain, new: &TestChain, limits: Limits) -> TestCl
 #[test]
 fn a_phone_whose_clocks_both_stopped_and_that_does_not_know_it() {
     let (old, new) = a_week_apart();
-    let light_client = || frozen_for_a_week(&old, &new, Limits::default());
+    let light_client = || frozen_for_a_week(&old, &new);
     assert_current(&old, &new, light_client);
     assert!(light_client().ask_of(new.header().height, &old).is_err(), "that block was said not to exist");
 }
 
-/// To such a client, the liar's reply is just what an honest cache would have sent a week ago. The guarantees assume that
-/// one of its clocks runs, and this shows that the assumption is needed.
+/// Only an answer about the past is judged by a reading that the client holds.
+fn past_notes(test_chain: &TestChain) -> Query {
+    Query { as_of: Moment::Height(Height(0)), ..notes(test_chain) }
+}
+
 #[test]
-#[should_panic(expected = "a week-old answer was accepted")]
-fn a_phone_that_uses_caches_and_whose_clocks_both_stopped() {
+fn such_a_phone_does_not_call_the_age_of_an_answer_about_the_past_proven() {
     let (old, new) = a_week_apart();
-    assert_current(&old, &new, || frozen_for_a_week(&old, &new, Limits { cached: true, ..Limits::default() }));
+    assert!(!frozen_for_a_week(&old, &new).ask_of(past_notes(&old), &old).unwrap().warrant.age_proven);
 }
 
 #[test]
-fn such_a_phone_does_not_call_the_age_proven() {
-    let (old, new) = a_week_apart();
-    let mut light_client = frozen_for_a_week(&old, &new, Limits { cached: true, ..Limits::default() });
-    assert!(!light_client.ask_of(notes(&old), &old).unwrap().warrant.age_proven);
-}
-
-/// Only such a client judges an answer about the present by a reading that it holds.
-fn with_caches(test_chain: &TestChain) -> TestClient {
-    TestClient::new(test_chain, 1, Limits { cached: true, ..Limits::default() })
-}
-
-/// A known issue. A reading stands in for a nonce only for as long as the limit on age.
-#[test]
-#[should_panic(expected = "left: [true]\n right: [false]")]
 fn a_reading_lasts_five_minutes_unless_the_clocks_part() {
-    assert_a_reading_lasts(Limits::default().max_age, |light_client| light_client.wait(299 * SECOND));
-}
-
-#[test]
-fn a_reading_lasts_for_the_limit_on_age_and_five_minutes_at_most() {
-    assert_a_reading_lasts(Limits::default().max_age, |light_client| light_client.wait(9 * SECOND));
-    assert_a_reading_lasts(600 * SECOND, |light_client| light_client.wait(299 * SECOND));
-}
-
-fn assert_a_reading_lasts(max_age: Duration, longest_wait: fn(&mut TestClient)) {
     let after = |passing: fn(&mut TestClient)| {
         let mut test_chain = chain(1);
-        let mut light_client = TestClient::new(&test_chain, 1, Limits { cached: true, max_age, ..Limits::default() });
-        light_client.ask_of(notes(&test_chain), &test_chain).unwrap();
+        let mut light_client = awake(&test_chain);
         passing(&mut light_client);
         test_chain.commit_at(light_client.time, &[]);
-        light_client.ask_of(notes(&test_chain), &test_chain).unwrap();
+        light_client.ask_of(past_notes(&test_chain), &test_chain).unwrap();
         nonces(&light_client)
     };
-    assert_eq!(after(longest_wait), [false]);
+    assert_eq!(after(|light_client| light_client.wait(299 * SECOND)), [false]);
     assert_eq!(after(|light_client| light_client.wait(301 * SECOND)), [true]);
     assert_eq!(after(|light_client| light_client.sleep(SECOND / 2)), [false]);
     assert_eq!(after(|light_client| light_client.sleep(2 * SECOND)), [true]);
@@ -166,17 +143,17 @@ fn assert_a_reading_lasts(max_age: Duration, longest_wait: fn(&mut TestClient)) 
 #[test]
 fn a_reading_that_a_liar_made_late_costs_one_more_round_trip_and_blames_nobody() {
     let test_chain = chain(1);
-    let mut light_client = with_caches(&test_chain);
+    let mut light_client = TestClient::new(&test_chain, 1, Limits::default());
     light_client
-        .ask(notes(&test_chain), |_, request, time| test_chain.serve(request, time.after(9 * SECOND)).unwrap())
+        .ask(past_notes(&test_chain), |_, request, time| test_chain.serve(request, time.after(9 * SECOND)).unwrap())
         .unwrap();
     light_client.wait(2 * SECOND);
-    let warrant = light_client.ask_of(notes(&test_chain), &test_chain).unwrap().warrant;
+    let warrant = light_client.ask_of(past_notes(&test_chain), &test_chain).unwrap().warrant;
     assert_eq!((nonces(&light_client), warrant.failures), (vec![false, true], Vec::new()));
     assert_eq!(warrant.age, 2 * SECOND + 3 * TestClient::ROUND_TRIP);
 
     light_client.wait(8 * SECOND);
-    assert!(matches!(fault(light_client.ask_of(notes(&test_chain), &test_chain)), Fault::TooOld { .. }));
+    assert!(matches!(fault(light_client.ask_of(past_notes(&test_chain), &test_chain)), Fault::TooOld { .. }));
     assert_eq!(nonces(&light_client)[..2], [false, true]);
 }
 
@@ -193,10 +170,9 @@ fn a_header_is_as_old_as_any_stamp_allows_and_so_it_stays_under_a_held_reading()
         (Coverage { until: earlier(60_000), ..full }, None),
     ];
     for (honest, least_age) in stories {
-        let mut light_client =
-            TestClient::new(&test_chain, 1, Limits { cached: true, max_age: 60 * SECOND, ..Limits::default() });
+        let mut light_client = TestClient::new(&test_chain, 1, Limits { max_age: 60 * SECOND, ..Limits::default() });
         for _ in 0..2 {
-            let answer = light_client.ask(notes(&test_chain), |_, request, time| {
+            let answer = light_client.ask(past_notes(&test_chain), |_, request, time| {
                 let (bytes, times) =
                     (test_chain.serve(request, time).unwrap(), [0, 9, 10, 11].map(|server| (server, time)));
                 let covers = |server| if server == 0 { honest } else { full };
@@ -209,33 +185,6 @@ fn a_header_is_as_old_as_any_stamp_allows_and_so_it_stays_under_a_held_reading()
                 None => assert!(matches!(fault(answer), Fault::TooOld { .. })),
             }
         }
-    }
-}
-
-/// Only a new reading would say that the clocks have been put right since this header was signed.
-#[test]
-fn a_phone_that_uses_caches_notices_clocks_that_were_fast() {
-    let mut test_chain = chain(1);
-    let mut light_client = with_caches(&test_chain);
-    light_client.ask_of(notes(&test_chain), &test_chain).unwrap();
-    test_chain.commit_at(light_client.time.after(20 * SECOND), &[]);
-    light_client.wait(20 * SECOND);
-    let answer = light_client.ask_of(notes(&test_chain), &test_chain);
-    assert!(answer.is_err() || nonces(&light_client).contains(&true), "a header of 20 s ago passes for a new one");
-}
-
-/// Fast clocks may have signed this header just after the reading. A slow reply must not stretch the limit either.
-#[test]
-fn an_answer_from_a_cache_is_no_newer_than_the_reading_that_dates_it() {
-    for (waited, has_nonce) in [(8 * SECOND, vec![false]), (10 * SECOND - TestClient::ROUND_TRIP, vec![false, true])] {
-        let mut test_chain = chain(1);
-        let mut light_client = with_caches(&test_chain);
-        light_client.ask_of(notes(&test_chain), &test_chain).unwrap();
-        test_chain.commit_at(light_client.time.after(waited), &[]);
-        light_client.wait(waited);
-        let age = light_client.ask_of(notes(&test_chain), &test_chain).unwrap().warrant.age;
-        assert_eq!(nonces(&light_client), has_nonce);
-        assert!(has_nonce.contains(&true) || age >= waited, "it claims to be {age:?} old");
     }
 }
 
@@ -280,7 +229,7 @@ fn an_expiry_counts_from_the_networks_time_even_while_it_makes_no_blocks() {
     let mut light_client = with_wall(&test_chain, test_chain.header().time.after(DAY));
     light_client.wait(600 * SECOND);
     assert_eq!(light_client.client.time(light_client.now), None);
-    light_client.ask_of(troth_model::Height(0), &test_chain).unwrap();
+    light_client.ask_of(Height(0), &test_chain).unwrap();
     let time = light_client.client.time(light_client.now).unwrap();
     let expiry =
         light_client.client.sign(&SecretKey::from_seed([0; 32]), Vec::new(), time, [0; 16]).unwrap().id().expiry;

@@ -6,7 +6,7 @@ use troth_model::Height;
 use troth_verify::Fork;
 
 /// Two histories that part at height 4. The second is longer by `lead`.
-fn parted(lead: u64) -> (TestChain, TestChain) {
+pub fn parted(lead: u64) -> (TestChain, TestChain) {
     let (mut ours, mut theirs) = (chain(3), chain(3));
     ours.write(0, "INSERT INTO notes VALUES (1)");
     ours.idle(3);
@@ -69,9 +69,9 @@ fn no_damage_to_a_true_lineage_passes_for_a_fork() {
 
 #[test]
 fn a_phone_that_is_moved_to_another_history_while_in_use_notices() {
-    for (lead, cached) in [0, 1, 2, 3, 20].into_iter().flat_map(|lead| [(lead, false), (lead, true)]) {
+    for lead in [0, 1, 2, 3, 20] {
         let (ours, theirs) = parted(lead);
-        let mut light_client = TestClient::new(&theirs, 1, Limits { cached, ..Limits::default() });
+        let mut light_client = TestClient::new(&theirs, 1, Limits::default());
         light_client.ask_of(notes(&ours), &ours).unwrap();
         light_client.wait(SECOND);
         assert!(matches!(light_client.ask_of(notes(&ours), &theirs), Err(Error::Fork(_))), "unnoticed at {lead}");

@@ -1,5 +1,6 @@
 //! A client gets a current answer or none: the real client and the real database, with clocks that a test sets.
 
+mod caches;
 mod catching_up;
 mod clocks;
 mod forks;

@@ -103,8 +103,7 @@ impl TestClient {
         call: Call,
         mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
     ) -> Event {
-        let in_url = call.target.split_once("?request=").map(|(_, hex)| hex::decode(hex).expect("it is hexadecimal"));
-        let request = Request::decode(&in_url.unwrap_or(call.body)).expect("it is a query");
+        let request = Request::decode(&call.body).expect("it is a query");
         let body = servers(call.server, &request, self.time);
         self.requests.push(request);
         self.wait(Self::ROUND_TRIP);

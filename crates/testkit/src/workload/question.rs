@@ -142,6 +142,14 @@ impl Ledger {
         }
     }
 
+    /// What question `n` is in an appeal, unless it is the one in ten that stays as usual. It asks about one of the ten
+    /// busiest funds, in the last month of the first rows.
+    pub fn question_of_appeal(&self, n: u64) -> Option<Question> {
+        let mut dice = Dice::new(self.seed, Stream::Question, !n);
+        let month = span(Period::Month, self.calendar.time_of(self.scale.rows - 1));
+        dice.percent(90).then(|| Question::Page { fund: dice.below(10) as i64, month })
+    }
+
     /// A row from the month being written, or as often from an earlier one. Where the earlier rows do not fill even
     /// half a month, they get no more than their share, since answers about them would be too small.
     fn row_of_interest(&self, rows: u64, dice: &mut Dice) -> u64 {

@@ -10,13 +10,13 @@ use troth_sql::Command;
 use troth_testkit::TestClient;
 
 /// A second opinion may overtake newer headers, so only its floor keeps it from showing an older state than the first
-/// reply did. A request that a cache can answer names no floor.
+/// reply did.
 #[test]
 fn a_second_opinion_is_held_to_the_height_of_the_first_reply() {
     for strict in [false, true] {
         let network = Network::new(|_| Some(ROUND_TRIP));
         let height = network.ledger.borrow().header().height;
-        let limits = Limits { strict, cached: true, ..network.limits };
+        let limits = Limits { strict, ..network.limits };
         let run = Network { limits, ..network }.select(12, &QueryShape::Total { rows: 1000 }.sql());
         assert!(run.calls > run.pages && run.floors[1..].iter().all(|floor| *floor == height));
     }

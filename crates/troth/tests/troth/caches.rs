@@ -1,30 +1,36 @@
 //! Replies may pass through an HTTP cache, and one that keeps them too long, or mixes them up, fools nobody.
 
 use crate::{
-    harness::{Output, Site, payment},
+    harness::{Output, Site, payment, until},
     relay::{Exchange, Response, relay},
 };
+use rustix::process::{Signal, geteuid};
 use std::{
     collections::HashMap,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    env, fs,
+    net::{TcpListener, TcpStream},
+    process::{Child, Command as Program},
+    sync::{Arc, Mutex},
+    thread,
     time::Duration,
 };
 use troth_client::{LightClient, Limits, Selected, Servers};
-use troth_model::{Datum, Freshness, Header, Height, Network, Nonce, Request, ServerAddress};
+use troth_model::{Cache, Datum, Freshness, Header, Height, Network, Nonce, Request};
 use troth_sql::Command;
 
 const COUNT: &str = "SELECT count(*) FROM entries";
+/// The number of the first cache of a network of four.
+const CACHE: usize = 4;
 
-/// It keeps whatever it may, but for ever, and under the name that `key` gives it. Also returns its count of hits.
-fn cache(site: &Site, key: fn(&str) -> String) -> (String, Arc<AtomicUsize>) {
-    let (origin, hits) = (site.network().servers[0].url.clone(), Arc::new(AtomicUsize::new(0)));
-    let (kept, count) = (Mutex::new(HashMap::<String, Response>::new()), hits.clone());
-    let url = relay(move |request| {
+/// The methods and targets of the requests that a relay has had.
+type Seen = Arc<Mutex<Vec<String>>>;
+
+/// It keeps whatever it may, but for ever, and under the name that `key` gives it.
+fn cache(site: &Site, key: fn(&str) -> String) -> (String, Seen) {
+    let origin = site.network().servers[0].url.clone();
+    let kept = Mutex::new(HashMap::<String, Response>::new());
+    watched(move |request| {
         if let Some(hit) = kept.lock().unwrap().get(&key(&request.target)).filter(|_| request.method == "GET") {
-            count.fetch_add(1, Relaxed);
             return Some(hit.clone());
         }
         let response = request.pass_to(&origin)?;
@@ -32,20 +38,32 @@ fn cache(site: &Site, key: fn(&str) -> String) -> (String, Arc<AtomicUsize>) {
             kept.lock().unwrap().insert(key(&request.target), response.clone());
         }
         Some(response)
-    });
-    (url, hits)
+    })
 }
 
-/// It knows the time, and asks the first of `urls` first.
-async fn light_client(site: &Site, urls: &[&str], max_age: Duration) -> LightClient {
-    let network =
-        Network { servers: urls.iter().map(|&url| ServerAddress { url: url.into() }).collect(), ..site.network() };
-    let limits = Limits { cached: true, max_age, patience: Duration::from_secs(10), ..Limits::default() };
-    let (clock, light_client) = (site.light_client(), LightClient::new(&Servers::new(&network).unwrap(), limits));
-    clock.time().await.unwrap();
-    light_client.share_time(&clock);
-    light_client.prefer(0);
-    light_client
+fn watched(respond: impl Fn(Exchange) -> Option<Response> + Send + Sync + 'static) -> (String, Seen) {
+    let seen = Seen::default();
+    let log = seen.clone();
+    let url = relay(move |request| {
+        log.lock().unwrap().push(format!("{} {}", request.method, request.target));
+        respond(request)
+    });
+    (url, seen)
+}
+
+/// Counts the requests that begin so, and forgets all.
+fn take_count(seen: &Seen, start: &str) -> usize {
+    seen.lock().unwrap().drain(..).filter(|request| request.starts_with(start)).count()
+}
+
+fn listing(site: &Site, url: &str) -> Network {
+    Network { caches: vec![Cache { url: url.into(), public_columns: vec!["fund".into()] }], ..site.network() }
+}
+
+/// A new device, which waits for a cache for as long as it may.
+fn light_client(network: &Network, max_age: Duration) -> LightClient {
+    let limits = Limits { max_age, patience: Duration::from_secs(10), ..Limits::default() };
+    LightClient::new(&Servers::new(network).unwrap(), limits)
 }
 
 async fn select(light_client: &LightClient, sql: &str) -> Selected {
@@ -53,39 +71,140 @@ async fn select(light_client: &LightClient, sql: &str) -> Selected {
     light_client.select(plan).await.unwrap()
 }
 
+/// `examples/nginx.conf`, in front of another address.
+struct Nginx {
+    process: Child,
+    url: String,
+}
+
+impl Nginx {
+    fn start(site: &Site, origin: &str) -> Self {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let configuration = include_str!("../../../../examples/nginx.conf")
+            .replace("127.0.0.1:7400", origin.trim_start_matches("http://"))
+            .replace("127.0.0.1:7600", &address)
+            .replace("worker_processes auto", "worker_processes 2");
+        fs::create_dir(site.path("cache")).unwrap();
+        site.write("cache/nginx.conf", configuration);
+        let mut nginx = Program::new("nginx");
+        nginx.env("PATH", env::var("PATH").unwrap() + ":/usr/sbin");
+        nginx.arg("-p").arg(site.path("cache")).arg("-c").arg(site.path("cache/nginx.conf"));
+        if geteuid().is_root() {
+            nginx.args(["-g", "user root;"]);
+        }
+        let nginx = Self { process: nginx.spawn().expect("this test needs nginx"), url: format!("http://{address}") };
+        until("nginx listens", || TcpStream::connect(&address).is_ok());
+        nginx
+    }
+}
+
+impl Drop for Nginx {
+    fn drop(&mut self) {
+        crate::harness::signal(self.process.id(), Signal::TERM);
+        self.process.wait().unwrap();
+    }
+}
+
 #[tokio::test]
 async fn a_cached_reply_serves_other_phones_until_it_is_below_their_floor_or_too_old() {
     let site = Site::openhand(4);
     // It overlooks the epoch, the floor and `catching_up`, which follow the first byte of the request.
     let any_floor = |target: &str| target.chars().skip("/v1/query?request=".len() + 2 * 11).collect();
-    let ((cache, hits), long) = (cache(&site, any_floor), Duration::from_secs(600));
-    let first = select(&light_client(&site, &[&cache], long).await, COUNT).await;
+    let network = listing(&site, &cache(&site, any_floor).0);
+    let long = Duration::from_secs(600);
+    let first = select(&light_client(&network, long), COUNT).await;
     site.sql(&payment(1, 1, 7, 500)).expect("committed");
 
-    let other = light_client(&site, &[&cache], long).await;
-    assert_eq!(select(&other, COUNT).await.warrant.as_of, first.warrant.as_of);
-    assert_eq!(hits.load(Relaxed), 1);
+    let other = light_client(&network, long);
+    let second = select(&other, COUNT).await.warrant;
+    assert_eq!((second.as_of, second.server, second.age_proven), (first.warrant.as_of, CACHE, true));
 
-    select(&other, "SELECT id FROM entries").await;
+    select(&other, "SELECT * FROM entries WHERE party = 1").await;
     assert_eq!(select(&other, COUNT).await.rows, [[Datum::Integer(1)]]);
-    assert_eq!(hits.load(Relaxed), 2);
 
     let max_age = Duration::from_secs(4);
     tokio::time::sleep(max_age).await;
-    assert_eq!(select(&light_client(&site, &[&cache], max_age).await, COUNT).await.rows, [[Datum::Integer(1)]]);
-    assert_eq!(hits.load(Relaxed), 3);
+    let last = select(&light_client(&network, max_age), COUNT).await;
+    assert!(last.rows == [[Datum::Integer(1)]] && last.warrant.failures[0].server == CACHE);
 }
 
 #[tokio::test]
 async fn a_cache_that_mixes_replies_up_is_caught_as_a_liar() {
     let site = Site::openhand(4);
-    let (cache, _) = cache(&site, |_| "anything".into());
-    let light_client = light_client(&site, &[&cache, &site.network().servers[1].url], Duration::from_secs(600)).await;
+    let light_client = light_client(&listing(&site, &cache(&site, |_| "anything".into()).0), Duration::from_secs(600));
     select(&light_client, COUNT).await;
-    light_client.prefer(0);
     let funds = select(&light_client, "SELECT id FROM funds ORDER BY id").await;
     assert_eq!(funds.rows, [[Datum::Integer(7)], [Datum::Integer(8)]]);
-    assert!(matches!(&funds.warrant.failures[..], [failure] if failure.server == 0 && failure.fault.is_lie()));
+    assert!(matches!(&funds.warrant.failures[..], [failure] if failure.server == CACHE && failure.fault.is_lie()));
+}
+
+#[test]
+fn a_cache_sees_only_public_queries_outside_transactions_unless_it_is_asked_for() {
+    let site = Site::openhand(4);
+    let origin = site.network().servers[0].url.clone();
+    let (url, seen) = watched(move |request| request.pass_to(&origin));
+    site.write("net/network.json", serde_json::to_string(&listing(&site, &url)).unwrap());
+    let is_seen = |options: &[&str], sql: &str| {
+        let statuses = site.sql_with(options, sql).statuses();
+        assert!(statuses.iter().all(|status| ["verified", "ok", "committed"].contains(&&**status)), "{statuses:?}");
+        take_count(&seen, "") > 0
+    };
+    let (public, own) = ("SELECT * FROM entries WHERE fund = 7", "SELECT * FROM entries WHERE fund = 7 AND party = 5");
+    assert!(is_seen(&[], public) && is_seen(&["--cached"], own));
+    assert!(!is_seen(&[], own) && !is_seen(&["--uncached"], public));
+    assert!(!is_seen(&[], &format!("SELECT * FROM entries WHERE party IN (SELECT 5) AND fund = 7; {own}")));
+    assert!(!is_seen(&["--cached", "--strict"], public));
+    assert!(!is_seen(&["--cached"], &format!("BEGIN; {public}; {}; {COUNT}; COMMIT", payment(1, 1, 7, 500))));
+    assert!(!is_seen(&["--server", &site.network().servers[1].url], public));
+}
+
+#[test]
+fn nginx_sends_one_request_to_the_origin_when_a_hot_reply_expires() {
+    let site = Site::openhand(1);
+    let network = site.network();
+    let origin = network.servers[0].url.clone();
+    let (slow_origin, seen) = watched(move |request| {
+        thread::sleep(Duration::from_millis(50));
+        request.pass_to(&origin)
+    });
+    let nginx = Nginx::start(&site, &slow_origin);
+    let request = Request::new(Height(0), network.founding.catalogue, Header::query(Height(0)));
+    let get = Exchange::get(&format!("/v1/query?request={}", hex::encode(request.encode())));
+    let ask = || assert!(get.pass_to(&nginx.url).unwrap().head.contains("200 OK"));
+    ask();
+    assert_eq!(take_count(&seen, "GET"), 1);
+    for _ in 0..2 {
+        thread::sleep(Duration::from_millis(2100));
+        thread::scope(|scope| (0..40).for_each(|_| _ = scope.spawn(ask)));
+        assert_eq!(take_count(&seen, "GET"), 1);
+    }
+}
+
+#[tokio::test]
+async fn new_and_returning_devices_share_a_reply_through_nginx_and_a_mirror_and_outlive_both() {
+    let mut site = Site::new();
+    site.up(&["--servers", "4", "--mirrors", "1"]);
+    let mirror = site.network().servers[4].url.clone();
+    let (origin, seen) = watched(move |request| request.pass_to(&mirror));
+    let nginx = Nginx::start(&site, &origin);
+    let network = listing(&site, &nginx.url);
+    let max_age = Limits::default().max_age;
+    let devices = Vec::from_iter((0..20).map(|_| light_client(&network, max_age)));
+    for returning in &devices[10..] {
+        returning.header(Height(0)).await.unwrap();
+        returning.resume();
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let began = std::time::Instant::now();
+    for device in &devices {
+        let warrant = select(device, COUNT).await.warrant;
+        assert_eq!((warrant.server, warrant.age_proven), (network.servers.len(), true), "{:?}", warrant.failures);
+    }
+    assert!(take_count(&seen, "GET") <= 2 + began.elapsed().as_secs() as usize);
+
+    drop(nginx);
+    let warrant = select(&devices[0], COUNT).await.warrant;
+    assert!(warrant.age_proven && warrant.server < network.servers.len());
 }
 
 #[test]
@@ -93,14 +212,13 @@ fn an_age_that_rests_on_the_devices_clock_is_not_called_proven() {
     const CAVEAT: &str = "by this device's clock";
     let site = Site::openhand(1);
     let proven = |output: Output| Vec::from_iter(output.lines().iter().map(|line| line["age_proven"].clone()));
-    let cached = ["--cached", "--max-age", "300"];
 
     // A process holds no time reading at first, so its first query carries a nonce.
-    let twice = format!("{COUNT}; {COUNT};");
+    let (twice, then_past) = (format!("{COUNT}; {COUNT};"), format!("{COUNT}; {COUNT} AS OF HEIGHT 0;"));
     assert_eq!(proven(site.sql_with(&[], &twice)), [true, true]);
-    assert_eq!(proven(site.sql_with(&[&cached[..], &["--save", "saved"]].concat(), &twice)), [true, false]);
-    assert_eq!(proven(site.sql_with(&[], &format!("{COUNT}; {COUNT} AS OF HEIGHT 0;"))), [true, false]);
-    let table = site.sql_with(&[&cached[..], &["--format", "table"]].concat(), &twice).stdout;
+    assert_eq!(proven(site.sql_with(&["--cached", "--save", "saved"], &twice)), [true, true]);
+    assert_eq!(proven(site.sql_with(&[], &then_past)), [true, false]);
+    let table = site.sql_with(&["--format", "table"], &then_past).stdout;
     let warrants = table.lines().filter(|line| line.contains(" old"));
     assert_eq!(Vec::from_iter(warrants.map(|line| line.contains(CAVEAT))), [false, true], "{table}");
 

@@ -184,11 +184,13 @@ fn psql_and_psycopg_get_the_rows_that_are_proven_and_no_others() {
 }
 
 #[test]
-fn the_warrant_of_a_cached_answer_says_that_its_age_rests_on_the_devices_clock() {
+fn the_warrant_of_an_answer_about_the_past_says_that_its_age_rests_on_the_devices_clock() {
     let site = site();
     // The second answer has many pages, of which only the first can carry a nonce.
-    let sql = "SELECT * FROM entries; SHOW troth.warrant";
-    for (options, has_caveat) in [(&[][..], false), (&["--cached", "--max-age", "300"], true)] {
+    for (options, moment, has_caveat) in
+        [(&[][..], "", false), (&["--cached"], "", false), (&[], "FOR SYSTEM_TIME AS OF HEIGHT 0", true)]
+    {
+        let sql = &format!("SELECT * FROM entries {moment}; SHOW troth.warrant");
         let proxy = Proxy::start(&site, options);
         assert_eq!(proxy.psql("SELECT count(*) FROM funds").ok(), "2\n");
         let said = proxy.psql(sql);

@@ -43,7 +43,7 @@ export function Notices() {
                 {lie.truthful !== undefined && `, and server ${lie.truthful} proved the answer`}.
               </p>
               <p class="small">
-                Server {lie.server} ({trusted.phone.servers[lie.server]}) {lie.reason}.
+                Server {lie.server} ({trusted.phone.servers[lie.server] ?? "a cache"}) {lie.reason}.
               </p>
             </div>
             <button

@@ -134,6 +134,7 @@ export function useStatement<Above>(
     },
     name,
     JSON.stringify([asked, limit, wantsTotals, revisionLimit, rowsMax]),
+    of === "donor",
   );
 
   // Until the answer for a new filter has come, only what stands above the statement stays on the screen.

@@ -57,7 +57,7 @@ export async function send() {
 }
 
 const ask = async <Row>(statement: (asOf: Sql) => Sql) =>
-  (await witness(trusted.phone.query<Row>(statement(sql``)))).rows;
+  (await witness(trusted.phone.query<Row>(statement(sql``), { cached: false }))).rows;
 
 async function sign(slip: Slip, staff?: Staff): Promise<Move> {
   // Servers give a revoked key no receipt, so its slips would expire and be signed again for ever.

@@ -1,5 +1,6 @@
 // What clients and backup jobs do during events. The statements themselves come from workload.ts.
 
+import { cachedQuery } from "./caches.js";
 import { command } from "./clients.js";
 import type { Question } from "./scenario.js";
 
@@ -7,6 +8,7 @@ export const QUESTIONS: Question[] = [
   // A query, a saved answer, a subscription, a write, a transaction or a change of the schema, through any front end.
   { weight: 8, ask: ({ comparison }) => comparison.step() },
   { weight: 3, ask: ({ comparison }) => comparison.queryThePast() },
+  cachedQuery,
   // Many of the writes in those steps fail or change nothing, so these keep the rows moving.
   { weight: 2, ask: ({ comparison }) => comparison.write([comparison.workload.certainWrite()]) },
   { weight: 4, isPossible: (scenario) => !scenario.isPlaying("backup"), ask: ({ backup }) => backup.update() },

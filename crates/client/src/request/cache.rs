@@ -1,0 +1,205 @@
+//! A query's detour to the HTTP caches that `network.json` lists, before any server is asked.
+//!
+//! A cache can only withhold an answer. If it fails, the next cache or the servers are asked at once. If it is late, the servers
+//! are asked as well. Caches are numbered after the servers, and have no part in the [selector](crate::selector).
+//!
+//! Whoever runs a cache sees its queries, and anyone can tell by the time of a reply whether another client has just asked the
+//! same. So a query takes the detour only if all the columns that it compares are listed as public, or its caller says so.
+
+use super::{Call, Delivery, Event, RequestTask, Step};
+use crate::{
+    Accepted, Client, Failure, Fault, Now, Question, Warrant, WinningCall,
+    trust::cached::{CacheRequest, CacheTerms},
+};
+use std::time::Duration;
+use troth_model::{Query, Reply};
+use troth_verify::{Rejection, Verified};
+
+/// A longer answer comes from the servers, which are held to a pace and to a share of its bytes.
+const REPLY_BYTES_MAX: usize = 128 << 10;
+const TRIES_MAX: u32 = 3;
+/// A cache that has yet to answer gets this many times the usual patience, since TCP and TLS each take a round trip.
+const NEW_ROUND_TRIPS: u32 = 3;
+/// The servers are left all but this fraction of the timeout.
+const TIMEOUT_DIVISOR: u32 = 4;
+const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(10);
+const AVOID_AFTER_LIE: Duration = Duration::from_secs(600);
+
+/// Which queries may go to a cache. Strict reads and those of a transaction never do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CacheUse {
+    /// Those that compare only the cache's [public columns](troth_model::Cache::public_columns).
+    #[default]
+    Public,
+    Always,
+    Never,
+}
+
+/// How one run has fared with a cache.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CacheStanding {
+    avoided_until: Duration,
+    /// The least that an answer has taken.
+    pace: Option<Duration>,
+}
+
+/// One request's dealings with the caches.
+#[derive(Debug, Default)]
+pub(super) struct Detour {
+    tries_left: u32,
+    is_any_query_public: bool,
+    /// Whether a sound reply has failed only for the floor, which the next GET must therefore name.
+    is_retry: bool,
+    called: Option<Called>,
+    failures: Vec<Failure>,
+}
+
+#[derive(Debug)]
+struct Called {
+    cache: usize,
+    terms: CacheTerms,
+    late_at: Duration,
+}
+
+/// The replies to a GET and to the call beside it. The second is empty if there was no such call.
+pub type CacheReplies = Result<[Delivery; 2], Fault>;
+
+impl From<bool> for CacheUse {
+    fn from(is_cached: bool) -> Self {
+        if is_cached { Self::Always } else { Self::Never }
+    }
+}
+
+impl<Q: Question> RequestTask<Q> {
+    /// Has it ask the network's caches first, as far as `cache_use` and the client's limits allow.
+    #[must_use]
+    pub fn through_caches(mut self, cache_use: CacheUse, client: &Client) -> Self {
+        let limits = &client.limits;
+        let is_wanted = cache_use == CacheUse::Always || cache_use == CacheUse::Public && limits.learns_addresses;
+        if is_wanted
+            && !client.caches.is_empty()
+            && !limits.strict
+            && !limits.undated
+            && self.question.writer().is_none()
+        {
+            self.detour.tries_left = TRIES_MAX;
+            self.detour.is_any_query_public = cache_use == CacheUse::Always;
+        }
+        self
+    }
+
+    /// Takes the next step, which is the detour's while that lasts.
+    pub(super) fn step_with_detour(&mut self, client: &mut Client, now: Now, mut event: Event) -> Step<Q::Answer> {
+        if let Event::FromCache(replies) = event {
+            let Called { cache, terms, .. } =
+                self.detour.called.take().expect("the transport returned a call not made");
+            match self.accept_cached(client, now, cache, terms, replies) {
+                Ok(accepted) => return Step::Done(Ok(accepted)),
+                Err(fault) => self.detour.fail(client, now, cache, fault),
+            }
+            event = Event::Wake;
+        }
+        let call = self.call_cache(client, now);
+        if let Some(Called { late_at, .. }) = self.detour.called.as_ref().filter(|called| now.steady < called.late_at) {
+            return Step::Wait { call, until: *late_at };
+        }
+        self.detour.tries_left = 0;
+        let mut step = self.advance(client, now, event);
+        if let Step::Done(Ok(accepted)) = &mut step {
+            if let Some(Called { cache, .. }) = self.detour.called.take() {
+                self.detour.fail(client, now, cache, Fault::Silent);
+            }
+            accepted.warrant.failures.append(&mut self.detour.failures);
+        }
+        step
+    }
+
+    fn call_cache(&mut self, client: &mut Client, now: Now) -> Option<Call> {
+        let ends = self.began + (self.deadline() - self.began) / TIMEOUT_DIVISOR;
+        if self.detour.tries_left == 0 || self.detour.called.is_some() || now.steady >= ends {
+            return None;
+        }
+        let is_stopped = client.memory.fork.is_some() || client.restart().is_some();
+        if is_stopped || client.memory.turns.holds_back(self.began_at, now) {
+            return None;
+        }
+        let cache = client.pick_cache(&self.question.query(), self.detour.is_any_query_public, now)?;
+        let CacheRequest { shared, beside, terms } = client.cache_request(&self.question, self.detour.is_retry, now)?;
+        let least = client.limits.patience;
+        let patience = client.caches[cache].pace.map_or(NEW_ROUND_TRIPS * least, |pace| least.max(2 * pace));
+        let late_at = ends.min(now.steady + patience + terms.terms.detour());
+        self.detour.tries_left -= 1;
+        self.detour.called = Some(Called { cache, terms, late_at });
+
+        let url = client.signature_cache.caches[cache].url.trim_end_matches('/');
+        let call = |target, body| Call {
+            url: Some(url.into()),
+            bytes_max: REPLY_BYTES_MAX,
+            ..Call::new(client.selector.servers() + cache, target, body)
+        };
+        let beside = beside.map(|(target, body)| Box::new(call(target.into(), body)));
+        Some(Call { beside, ..call(shared, Vec::new()) })
+    }
+
+    fn accept_cached(
+        &mut self,
+        client: &mut Client,
+        now: Now,
+        cache: usize,
+        terms: CacheTerms,
+        replies: CacheReplies,
+    ) -> Result<Accepted<Verified<Q::Answer>>, Fault> {
+        let [shared, beside] = replies?;
+        let reply = Reply::decode(&shared.body).map_err(Rejection::from)?;
+        let (proofs, lineage_bytes) = (shared.body.slice_ref(reply.proofs), reply.lineage.len() as u64);
+        let (with_reading, took) = (terms.terms.freshness.nonce().is_some(), now.steady - terms.terms.sent.steady);
+        let (value, age, catalogue) = client.accept_cached(&self.question, reply, &beside.body, terms, now)?;
+        // The cache could not be asked to go on from its own cursor.
+        if Q::is_cut_short(&value) {
+            return Err(Fault::Endless);
+        }
+        let as_of = self.question.settle(&value)?;
+        let pace = &mut client.caches[cache].pace;
+        *pace = Some(pace.map_or(took, |pace| pace.min(took)));
+        let warrant = Warrant {
+            as_of,
+            header: value.header().clone(),
+            age,
+            age_proven: with_reading,
+            wire_bytes: shared.wire_bytes + beside.wire_bytes,
+            replies: 1,
+            with_reading,
+            lineage_bytes,
+            server: client.selector.servers() + cache,
+            failures: std::mem::take(&mut self.detour.failures),
+        };
+        let call = WinningCall { took, ..WinningCall::default() };
+        Ok(Accepted { catalogue, value, warrant, proofs, wasted_bytes: self.bytes_heard, call })
+    }
+}
+
+impl Detour {
+    fn fail(&mut self, client: &mut Client, now: Now, cache: usize, fault: Fault) {
+        match fault {
+            _ if fault.is_blameless() => self.is_retry = true,
+            // The query is the cause, so no other cache would do better, and this one may serve the next query.
+            Fault::Endless | Fault::Refused { status: 400 | 413 | 414 | 422, .. } => self.tries_left = 0,
+            _ => {
+                let avoided_for = if fault.is_lie() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE };
+                client.caches[cache].avoided_until = now.steady + avoided_for;
+                self.failures.push(Failure { server: client.selector.servers() + cache, fault });
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Each client goes through the caches from a place of its own, and so stays with the first that serves it well.
+    fn pick_cache(&self, query: &Query, is_public: bool, now: Now) -> Option<usize> {
+        let count = self.caches.len();
+        (0..count).map(|step| (self.first_cache + step) % count).find(|&cache| {
+            self.caches[cache].avoided_until <= now.steady
+                && (is_public || self.signature_cache.caches[cache].may_see(query, &self.memory.catalogue))
+        })
+    }
+}
