@@ -5,8 +5,14 @@
 
 use super::Load;
 use crate::openhand::{self, OpenhandError};
-use parking_lot::Mutex;
-use std::{collections::BTreeMap, io, thread, time::Duration};
+use parking_lot::{Mutex, RwLock};
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 use tokio::runtime::{Builder, Runtime};
 use troth_client::{Expected, Fault, LightClient, Question, Warrant};
 use troth_model::{Catalogue, Height, Query};
@@ -20,13 +26,19 @@ const REQUESTS_PER_S_PER_THREAD: u64 = 800;
 /// Each of a visitor's retries takes a new socket, and so does each call of its survey. A load that fell behind with those would
 /// read its replies late, and so keep up an overload by itself.
 const VISITORS_REQUESTS_PER_S_PER_THREAD: u64 = 100;
+/// An appeal's visitors share their connections to the cache, and its load is spread over many processes.
+const APPEALS_REQUESTS_PER_S_PER_THREAD: u64 = 2000;
 const HEIGHTS_KEPT: usize = 256;
+const PLANS_KEPT: usize = 256;
 
 /// Returns a runtime with only as many threads as this machine's share of `load` needs.
 pub fn runtime(load: &Load) -> io::Result<Runtime> {
     let peak = load.schedule.stages.iter().map(|stage| stage.queries_per_s + stage.rows_per_s).max().unwrap_or(0);
-    let per_thread =
-        if load.setting.visits.is_some() { VISITORS_REQUESTS_PER_S_PER_THREAD } else { REQUESTS_PER_S_PER_THREAD };
+    let per_thread = match load.setting.visits {
+        _ if load.setting.is_appeal => APPEALS_REQUESTS_PER_S_PER_THREAD,
+        Some(_) => VISITORS_REQUESTS_PER_S_PER_THREAD,
+        None => REQUESTS_PER_S_PER_THREAD,
+    };
     let threads = (peak / load.setting.machines()).div_ceil(per_thread) as usize;
     let cores = thread::available_parallelism()?.get();
     Builder::new_multi_thread()
@@ -43,6 +55,8 @@ pub fn runtime(load: &Load) -> io::Result<Runtime> {
 #[derive(Default)]
 pub struct Skimmer {
     stand_ins: Mutex<BTreeMap<Height, StandIn>>,
+    /// The first queries that were asked, by their SQL. An appeal's questions are among them.
+    planned: RwLock<HashMap<String, Arc<Query>>>,
 }
 
 struct StandIn {
@@ -58,9 +72,20 @@ struct Skimmed<'a> {
 impl Skimmer {
     /// Asks only for the first reply, since only its proofs would show that the answer needs another.
     pub async fn ask(&self, client: &LightClient, sql: &str) -> Result<Warrant, OpenhandError> {
-        let answer = Answer::new(openhand::plan(client, sql)?, AnswerBudget::default());
-        let query = answer.next_query().ok_or(OpenhandError::NotA("query of a table"))?;
+        let query = &self.plan(client, sql)?;
         Ok(client.request_through_caches(Skimmed { query, skimmer: self }).await?.warrant)
+    }
+
+    fn plan(&self, client: &LightClient, sql: &str) -> Result<Arc<Query>, OpenhandError> {
+        if let Some(query) = self.planned.read().get(sql) {
+            return Ok(query.clone());
+        }
+        let answer = Answer::new(openhand::plan(client, sql)?, AnswerBudget::default());
+        let query = Arc::new(answer.next_query().ok_or(OpenhandError::NotA("query of a table"))?.clone());
+        if self.planned.read().len() < PLANS_KEPT {
+            self.planned.write().insert(sql.into(), query.clone());
+        }
+        Ok(query)
     }
 
     /// There is none for a proof of under half the size, whose own results will be quicker to copy.

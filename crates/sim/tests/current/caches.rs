@@ -115,7 +115,9 @@ fn new_and_returning_clients_share_one_url_and_prove_its_age() {
 #[test]
 fn a_recent_floor_is_named_so_that_only_a_reading_is_needed_beside_it() {
     let (seen, live) = (chain(3), chain(9));
-    let (ending, gets) = ask(&mut recent(&seen), notes(&seen), cache(&live, &live), &live);
+    let mut light_client = recent(&seen);
+    light_client.wait(live.header().time.since(light_client.time));
+    let (ending, gets) = ask(&mut light_client, notes(&seen), cache(&live, &live), &live);
     assert_eq!(ending.unwrap().warrant.server, CACHE);
     assert_eq!((request_in(&gets[0]).floor, request_in(&gets[0]).freshness), (seen.header().height, Freshness::Known));
     assert_eq!(gets[0].beside.as_ref().unwrap().target, "/v1/time");

@@ -31,7 +31,8 @@ pub fn relay(respond: impl Fn(Exchange) -> Option<Response> + Send + Sync + 'sta
                 let (head, body) = read(&socket).ok()?;
                 let mut words = head.split(' ').map(String::from);
                 let Response { head, body } = respond(Exchange { method: words.next()?, target: words.next()?, body })?;
-                write(&mut socket, head.lines().next()?, &body).ok()
+                let keeping = head.lines().filter(|line| line.starts_with("cache-control"));
+                write(&mut socket, &Vec::from_iter(head.lines().take(1).chain(keeping)).join("\r\n"), &body).ok()
             });
         }
     });
@@ -83,7 +84,7 @@ pub fn read(socket: &TcpStream) -> io::Result<(String, Vec<u8>)> {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let length = head.lines().find_map(|line| line.to_lowercase().strip_prefix("content-length: ")?.parse().ok());
     let mut body = vec![0; length.unwrap_or(0)];
     socket.read_exact(&mut body)?;
     Ok((head, body))
