@@ -42,7 +42,7 @@ export async function startCache(origin: string, keptMs = 1000) {
     origin,
     requests: [] as string[],
     hits: 0,
-    empty: () => kept.clear(),
+    kept,
     stop: () => server.close().closeAllConnections(),
     /** Returns the text of `network` with this cache listed. */
     listedIn: (network: string, publicColumns: string[]) =>

@@ -1,13 +1,13 @@
 import { connect, memoryStorage, type Options, sql } from "troth";
 import { expect, onTestFinished, test } from "vitest";
 import { startCache } from "../../testing/cache.js";
-import { ALTERING, charity, HONEST, NETWORK } from "./phones.js";
+import { charity, HONEST, NETWORK } from "./phones.js";
 
 const PUBLIC = sql`SELECT id FROM lines WHERE id < ${3} ORDER BY id`;
 const ROWS = [{ id: 0n }, { id: 1n }, { id: 2n }];
 
-async function behindCache(origin = HONEST[0] ?? "", publicColumns = ["lines.id"]) {
-  const cache = await startCache(origin, 2000);
+async function behindCache(publicColumns = ["lines.id"]) {
+  const cache = await startCache(HONEST[0] ?? "", 2000);
   onTestFinished(() => cache.stop());
   const network = cache.listedIn(NETWORK, publicColumns);
   return { cache, phone: (options: Options = {}) => connect(network, { storage: memoryStorage(), ...options }) };
@@ -23,11 +23,12 @@ test("two devices share a reply, and each proves its age", async () => {
 });
 
 test("a cache sees no query by another column, none that is kept from it, and none of a transaction", async () => {
-  const { cache, phone } = await behindCache(undefined, []);
+  const { cache, phone } = await behindCache([]);
   const mine = await phone();
   await mine.query(PUBLIC);
   await mine.query(sql`SELECT count(*) FROM lines`, { cached: false });
-  for await (const page of mine.pages(sql`SELECT count(*) FROM lines`, { cached: false })) expect(page.warrant).toBeDefined();
+  for await (const page of mine.pages(sql`SELECT count(*) FROM lines`, { cached: false }))
+    expect(page.warrant).toBeDefined();
   await (await phone({ strict: true })).query(PUBLIC, { cached: true });
   await (await phone({ servers: HONEST })).query(sql`SELECT count(*) FROM lines`);
   await mine.transact(await charity(), (transaction) => transaction.run(sql`SELECT id FROM lines LIMIT 1`));
@@ -44,10 +45,13 @@ test("a cache that is down is passed by", async () => {
   expect(warrant.failures).toContainEqual(expect.objectContaining({ server: HONEST.length, lied: false }));
 });
 
-test("a cache in front of a liar gives no wrong row", async () => {
-  const { rows, warrant } = await (await (await behindCache(ALTERING)).phone()).query(PUBLIC);
+test("a cache that alters a reply is caught", async () => {
+  const { cache, phone } = await behindCache();
+  await (await phone()).query(PUBLIC);
+  for (const { body } of cache.kept.values()) body.writeUInt8(body.readUInt8(body.length - 1) ^ 1, body.length - 1);
+  const { rows, warrant } = await (await phone()).query(PUBLIC);
   expect(rows).toEqual(ROWS);
-  expect(warrant.server).toBeLessThan(HONEST.length);
+  expect(warrant.failures).toContainEqual(expect.objectContaining({ server: HONEST.length, lied: true }));
 });
 
 test("an answer of many pages is whole", async () => {

@@ -88,7 +88,8 @@ impl<Q: Question> RequestTask<Q> {
         self
     }
 
-    /// Takes the next step, which is the detour's while that lasts.
+    /// Takes the next step, which is the detour's while that lasts. It stays a function so that crates/wasm/deferred.txt can name it.
+    #[inline(never)]
     pub(super) fn step_with_detour(&mut self, client: &mut Client, now: Now, mut event: Event) -> Step<Q::Answer> {
         if let Event::FromCache(replies) = event {
             let Called { cache, terms, .. } =

@@ -28,7 +28,7 @@ export const cachedQuery: Question = {
     RUNS.set(scenario, { cache, returning });
     cache.origin = random.pick(cluster.servers).url;
     // A kept reply could rightly lack the latest writes.
-    cache.empty();
+    cache.kept.clear();
     if (random.below(2)) returning.resume();
     const { relation, text } = comparison.workload.queryOfOne();
     for (const phone of [await newPhone(scenario, cache), returning]) {
