@@ -9,6 +9,7 @@
 //! A [`LightClientOn`] some [`Platform`] drives that core. The default feature, `native`, is the device of tokio, HTTP and
 //! files: start from its `LightClient`.
 
+mod caches;
 mod error;
 mod expected;
 mod light_client;
@@ -29,6 +30,7 @@ mod turns;
 pub mod words;
 mod write;
 
+pub use caches::CacheUse;
 pub use error::{Error, Failure, Failures, Fault, Invalid, StaleAnswer, Stall, TooLarge, Unsent};
 pub use expected::Expected;
 pub use light_client::{LightClientOn, Selected};
@@ -44,7 +46,7 @@ pub use native::{Environment, Simulator};
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};
 pub use platform::{Platform, SharedClient};
-pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body, cache::CacheUse};
+pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
 pub use subscription::{Change, Subscription};
 pub use trust::{
     client::{Client, Limits},

@@ -148,7 +148,15 @@ impl<D: Platform> LightClientOn<D> {
 
     /// Holds every row in memory. For an answer of any size, use a [`PagedQuery`] and [`Self::next_page`].
     pub async fn select(&self, plan: Plan) -> Result<Selected, Error> {
-        let mut reading = PagedQuery::new(plan);
+        self.select_all(PagedQuery::new(plan)).await
+    }
+
+    /// The same, but it asks no cache. It is for what a client looks up on behalf of a write.
+    pub async fn select_uncached(&self, plan: Plan) -> Result<Selected, Error> {
+        self.select_all(PagedQuery::new(plan).cached(Some(false))).await
+    }
+
+    async fn select_all(&self, mut reading: PagedQuery) -> Result<Selected, Error> {
         let (rows, columns) = (self.complete(&mut reading).await?, reading.columns().to_vec());
         Ok(Selected { columns, rows, warrant: reading.finish() })
     }

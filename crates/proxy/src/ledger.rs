@@ -105,7 +105,7 @@ impl<'a> Ledger<'a> {
 
     /// For the proxy's own use. The client sees neither its rows nor its warrant.
     pub fn select(&mut self, plan: Plan) -> Checked<Selected> {
-        let selected = self.wait(self.proxy.light_client.select(plan))??;
+        let selected = self.wait(self.proxy.light_client.select_uncached(plan))??;
         self.tell_of_lies(&selected.warrant);
         Ok(selected)
     }

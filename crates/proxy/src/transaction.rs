@@ -334,7 +334,7 @@ impl Transaction {
         let version = self.commit_with(ledger, statements)?;
         let Some(table) = table else { return Ok(inserted) };
         let plan = counting(ledger, table, Versions::All, Condition::equal(ColumnId::UNTIL, version.0.into()));
-        only_number(ledger.read_after_commit(plan.map(PagedQuery::new))?)
+        only_number(ledger.read_after_commit(plan.map(|plan| PagedQuery::new(plan).cached(Some(false))))?)
     }
 
     /// Adds `statements` without counting their rows, and commits.

@@ -167,7 +167,7 @@ impl<D: Platform> LightClientOn<D> {
         let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[Datum::Bytes(key.0.into())], &self.catalogue()) else {
             return None;
         };
-        let found = self.select(plan).await.ok()?;
+        let found = self.select_uncached(plan).await.ok()?;
         let [Datum::Integer(member), Datum::Integer(room_at)] = found.rows.first()?[..] else { return None };
         let (member, room_at) = (member as i64, room_at as i64);
         (room_at > found.warrant.header.header().time.int() / 1000).then_some(Error::OverQuota { member, room_at })
@@ -178,7 +178,7 @@ impl<D: Platform> LightClientOn<D> {
         let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[Datum::Bytes(key.0.into())], &self.catalogue()) else {
             return Ok(None);
         };
-        let members = self.select(plan).await?;
+        let members = self.select_uncached(plan).await?;
         Ok(members.rows.is_empty().then_some(Error::UnknownKey { key, height: members.warrant.as_of }))
     }
 }

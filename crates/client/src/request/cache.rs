@@ -8,40 +8,18 @@
 
 use super::{Call, Delivery, Event, RequestTask, Step};
 use crate::{
-    Accepted, Client, Failure, Fault, Now, Question, Warrant, WinningCall,
+    Accepted, CacheUse, Client, Failure, Fault, Now, Question, Warrant, WinningCall,
     trust::cached::{CacheRequest, CacheTerms},
 };
 use std::time::Duration;
-use troth_model::{Query, Reply};
+use troth_model::Reply;
 use troth_verify::{Rejection, Verified};
 
 /// A longer answer comes from the servers, which are held to a pace and to a share of its bytes.
 const REPLY_BYTES_MAX: usize = 128 << 10;
 const TRIES_MAX: u32 = 3;
-/// A cache that has yet to answer gets this many times the usual patience, since TCP and TLS each take a round trip.
-const NEW_ROUND_TRIPS: u32 = 3;
 /// The servers are left all but this fraction of the timeout.
 const TIMEOUT_DIVISOR: u32 = 4;
-const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(10);
-const AVOID_AFTER_LIE: Duration = Duration::from_secs(600);
-
-/// Which queries may go to a cache. Strict reads and those of a transaction never do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum CacheUse {
-    /// Those that compare only the cache's [public columns](troth_model::Cache::public_columns).
-    #[default]
-    Public,
-    Always,
-    Never,
-}
-
-/// How one run has fared with a cache.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct CacheStanding {
-    avoided_until: Duration,
-    /// The least that an answer has taken.
-    pace: Option<Duration>,
-}
 
 /// One request's dealings with the caches.
 #[derive(Debug, Default)]
@@ -64,12 +42,6 @@ struct Called {
 /// The replies to a GET and to the call beside it. The second is empty if there was no such call.
 pub type CacheReplies = Result<[Delivery; 2], Fault>;
 
-impl From<bool> for CacheUse {
-    fn from(is_cached: bool) -> Self {
-        if is_cached { Self::Always } else { Self::Never }
-    }
-}
-
 impl<Q: Question> RequestTask<Q> {
     /// Has it ask the network's caches first, as far as `cache_use` and the client's limits allow.
     #[must_use]
@@ -77,7 +49,7 @@ impl<Q: Question> RequestTask<Q> {
         let limits = &client.limits;
         let is_wanted = cache_use == CacheUse::Always || cache_use == CacheUse::Public && limits.learns_addresses;
         if is_wanted
-            && !client.caches.is_empty()
+            && !client.signature_cache.caches.is_empty()
             && !limits.strict
             && !limits.undated
             && self.question.writer().is_none()
@@ -124,10 +96,13 @@ impl<Q: Question> RequestTask<Q> {
         if is_stopped || client.memory.turns.holds_back(self.began_at, now) {
             return None;
         }
-        let cache = client.pick_cache(&self.question.query(), self.detour.is_any_query_public, now)?;
+        let query = self.question.query();
+        let cache = client.caches.usable(now.steady).find(|&cache| {
+            self.detour.is_any_query_public
+                || client.signature_cache.caches[cache].may_see(&query, &client.memory.catalogue)
+        })?;
         let CacheRequest { shared, beside, terms } = client.cache_request(&self.question, self.detour.is_retry, now)?;
-        let least = client.limits.patience;
-        let patience = client.caches[cache].pace.map_or(NEW_ROUND_TRIPS * least, |pace| least.max(2 * pace));
+        let patience = client.caches.patience(cache, client.limits.patience);
         let late_at = ends.min(now.steady + patience + terms.terms.detour());
         self.detour.tries_left -= 1;
         self.detour.called = Some(Called { cache, terms, late_at });
@@ -160,8 +135,7 @@ impl<Q: Question> RequestTask<Q> {
             return Err(Fault::Endless);
         }
         let as_of = self.question.settle(&value)?;
-        let pace = &mut client.caches[cache].pace;
-        *pace = Some(pace.map_or(took, |pace| pace.min(took)));
+        client.caches.answered(cache, took);
         let warrant = Warrant {
             as_of,
             header: value.header().clone(),
@@ -186,21 +160,9 @@ impl Detour {
             // The query is the cause, so no other cache would do better, and this one may serve the next query.
             Fault::Endless | Fault::Refused { status: 400 | 413 | 414 | 422, .. } => self.tries_left = 0,
             _ => {
-                let avoided_for = if fault.is_lie() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE };
-                client.caches[cache].avoided_until = now.steady + avoided_for;
+                client.caches.failed(cache, &fault, now.steady);
                 self.failures.push(Failure { server: client.selector.servers() + cache, fault });
             }
         }
-    }
-}
-
-impl Client {
-    /// Each client goes through the caches from a place of its own, and so stays with the first that serves it well.
-    fn pick_cache(&self, query: &Query, is_public: bool, now: Now) -> Option<usize> {
-        let count = self.caches.len();
-        (0..count).map(|step| (self.first_cache + step) % count).find(|&cache| {
-            self.caches[cache].avoided_until <= now.steady
-                && (is_public || self.signature_cache.caches[cache].may_see(query, &self.memory.catalogue))
-        })
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     CacheUse, Now, SignatureCache, TrustedState,
-    request::cache::CacheStanding,
+    caches::CacheSelector,
     selector::ServerSelector,
     trust::{addresses::Dialling, clock::Clock, cross_checks::CrossChecks},
 };
@@ -27,9 +27,7 @@ pub struct Client {
     pub(crate) clock: Clock,
     pub(crate) limits: Limits,
     pub(crate) selector: ServerSelector,
-    /// One for each cache, and which of them it asks first.
-    pub(crate) caches: Vec<CacheStanding>,
-    pub(crate) first_cache: usize,
+    pub(crate) caches: CacheSelector,
     pub(crate) dialling: Dialling,
     pub(crate) cross_checks: CrossChecks,
     /// From when, and for how long, its caller has vouched for the committee of its `network.json`.
@@ -125,8 +123,7 @@ impl Client {
         Self {
             memory: TrustedState::blank(&signature_cache),
             cross_checks: signature_cache.cross_checks.clone(),
-            caches: vec![CacheStanding::default(); signature_cache.caches.len()],
-            first_cache: usize::from(seed as u16),
+            caches: CacheSelector::new(signature_cache.caches.len(), seed),
             signature_cache,
             first_seen: None,
             clock,
