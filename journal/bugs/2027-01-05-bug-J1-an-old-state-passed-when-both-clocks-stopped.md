@@ -42,3 +42,6 @@ A slow chain delays no stamp, since stamps wait for no block. The peak load was 
 
 **A second look at `--cached`.** The argument holds for any answer that is accepted with no call to a server after the query began. Holding a reading only for `--max-age`, as the fix of K9 does, does not help, since the frozen phone sees no time pass.
 One sound way is left: a small call with a nonce before each GET. That would keep the proofs in the cache, but the servers would again get one request for each query, which the flag exists to avoid. It was not built, and leaving the flag off is as safe.
+
+**The fix for caches.** That small call was built, and goes out beside the GET. No mode dates an answer about the present by the device's clocks any more, and `a_phone_that_uses_caches_and_whose_clocks_both_stopped` passes.
+The tests of the deleted mode went with it, and those of a held reading now ask about the past. See [cached proofs](../2027-01-10-cached-proofs.md).
