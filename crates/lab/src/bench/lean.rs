@@ -26,19 +26,15 @@ const REQUESTS_PER_S_PER_THREAD: u64 = 800;
 /// Each of a visitor's retries takes a new socket, and so does each call of its survey. A load that fell behind with those would
 /// read its replies late, and so keep up an overload by itself.
 const VISITORS_REQUESTS_PER_S_PER_THREAD: u64 = 100;
-/// An appeal's visitors share their connections to the cache, and its load is spread over many processes.
-const APPEALS_REQUESTS_PER_S_PER_THREAD: u64 = 2000;
 const HEIGHTS_KEPT: usize = 256;
 const PLANS_KEPT: usize = 256;
 
 /// Returns a runtime with only as many threads as this machine's share of `load` needs.
 pub fn runtime(load: &Load) -> io::Result<Runtime> {
     let peak = load.schedule.stages.iter().map(|stage| stage.queries_per_s + stage.rows_per_s).max().unwrap_or(0);
-    let per_thread = match load.setting.visits {
-        _ if load.setting.is_appeal => APPEALS_REQUESTS_PER_S_PER_THREAD,
-        Some(_) => VISITORS_REQUESTS_PER_S_PER_THREAD,
-        None => REQUESTS_PER_S_PER_THREAD,
-    };
+    // An appeal's visitors share their connections to the cache.
+    let has_many_sockets = load.setting.visits.is_some() && !load.setting.is_appeal;
+    let per_thread = if has_many_sockets { VISITORS_REQUESTS_PER_S_PER_THREAD } else { REQUESTS_PER_S_PER_THREAD };
     let threads = (peak / load.setting.machines()).div_ceil(per_thread) as usize;
     let cores = thread::available_parallelism()?.get();
     Builder::new_multi_thread()
