@@ -25,9 +25,9 @@ The cached header C must descend from the client's floor F. The server that answ
 | The GET names the floor, and the second call is `/v1/time` | **Chosen for a floor of the last 10 s.** |
 
 The plan was a GET that never holds a floor. Two things spoke against that, both computed and not measured.
-A visitor's floor is often newer than the kept copy: nginx keeps one for up to 2 s, and with think times of 0 to 4 s a later query meets a copy below its floor about one time in ten. With 90% of the queries hot, that alone would miss the target of 90% hits.
+A visitor's floor is often newer than the kept copy: nginx keeps one for up to 2 s, and with think times of 0 to 4 s a later query meets a copy below its floor about one time in twelve. With 90% of the queries hot, that alone would miss the target of 90% hits.
 And the call for the descent is several kilobytes and a whole query, where a reading is a few hundred bytes. Only a visit's first query now needs it, and only on a returning device.
-A recent floor costs few misses, since only some 30 heights are recent. It does cost hits at a low rate: at 2,000 queries a second the share was 77%, in one run on a saturated machine.
+A recent floor costs few misses, since only some 30 heights are recent. It does cost some hits at a low rate.
 
 The second reply's header does not raise the floor. If it did, the next copy would always be below it.
 
@@ -47,3 +47,19 @@ A reply that is cut short is thrown away, since the rules for pages assume a sen
 
 ## Measurements
 
+Each row is one run of `scripts/appeal`. The quiet machine had 32 cores, 2M rows and 5,000 writes a second. No compared answer was wrong in any run that ended, and every age was proven.
+
+| Machine | Run | Answered a second | Hits | Our CPU for a query | Failed |
+|---|---|--:|--:|--:|--:|
+| Quiet | Two mirrors alone, 20,000 | 20,028 | | 219 µs | 0 |
+| Quiet | The first script, 102,000 | collapsed, and was stopped | | | |
+| Quiet | The first script, 60,000, twice | 7,409; 6,649 | 2% | | over a million each |
+| Saturated | nginx fails every call, 8,000 | 8,096 | 0 | | 0 |
+| Saturated | Today's script, 1,000 | 1,090 | 85% | | 0 |
+| Saturated | 3,000, with nginx paused and then stopped | 823 | 4% | | 107. The load had fallen behind before the pause. |
+
+**The collapse is not explained by a measurement.** It began within seconds of the first visitors. The load then took 23 cores and ran 4 s late, while nginx took under one and the mirror about one.
+nginx logged that the mirror had reset its TLS handshakes. The likely course is that a late or failed cache sent visitors to the validators, each with a handshake, and that those saturated the load, so that every later reply looked late too.
+
+The first script went from idle to its peak at once, had TLS between nginx and the mirror, listed that mirror among the servers, and gave the load few threads. Today's rises for 10 s, and has none of the other three. **It has not run on a quiet machine.**
+If it still collapses, the next steps are a cheaper load, and a mirror that admits a cache's burst of connections from one address. Real visitors that all pass a late cache by would overload the validators too, and with them the time readings that the cache depends on.
