@@ -349,12 +349,12 @@ impl<D: Platform> LightClientOn<D> {
                 (Step::Wait { call, until }, _) => (call, until),
             };
             if let Some(mut call) = call {
-                let is_for_cache = call.body.is_empty();
+                let is_for_cache = Q::IS_CACHEABLE && call.body.is_empty();
                 if !is_for_cache {
                     called.add(call.server);
                 }
                 calls.push(Box::pin(async move {
-                    if is_for_cache {
+                    if Q::IS_CACHEABLE && is_for_cache {
                         return Box::pin(self.call_cache(call)).await;
                     }
                     let (server, has_slept) = (call.server, self.has_slept());

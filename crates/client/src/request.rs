@@ -353,7 +353,8 @@ impl<Q: Question> RequestTask<Q> {
     }
 
     pub fn step(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
-        let step = self.step_with_detour(client, now, event);
+        let step =
+            if Q::IS_CACHEABLE { self.step_with_detour(client, now, event) } else { self.advance(client, now, event) };
         if let Step::Done(_) = step {
             client.memory.turns.end(self.began_at, !self.may_wait(now));
         }

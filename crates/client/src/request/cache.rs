@@ -48,20 +48,14 @@ impl<Q: Question> RequestTask<Q> {
     pub fn through_caches(mut self, cache_use: CacheUse, client: &Client) -> Self {
         let limits = &client.limits;
         let is_wanted = cache_use == CacheUse::Always || cache_use == CacheUse::Public && limits.learns_addresses;
-        if is_wanted
-            && !client.signature_cache.caches.is_empty()
-            && !limits.strict
-            && !limits.undated
-            && self.question.writer().is_none()
-        {
+        if is_wanted && !client.signature_cache.caches.is_empty() && !limits.strict && !limits.undated {
             self.detour.tries_left = TRIES_MAX;
             self.detour.is_any_query_public = cache_use == CacheUse::Always;
         }
         self
     }
 
-    /// Takes the next step, which is the detour's while that lasts. It stays a function so that crates/wasm/deferred.txt can name it.
-    #[inline(never)]
+    /// Takes the next step, which is the detour's while that lasts.
     pub(super) fn step_with_detour(&mut self, client: &mut Client, now: Now, mut event: Event) -> Step<Q::Answer> {
         if let Event::FromCache(replies) = event {
             let Called { cache, terms, .. } =

@@ -14,6 +14,9 @@ pub trait Question {
     /// Where to POST it, under a server's URL.
     const PATH: &str;
 
+    /// Whether it can be put to an HTTP cache at all.
+    const IS_CACHEABLE: bool = false;
+
     fn query(&self) -> Query;
 
     /// The key that signed it, if it is a write.
@@ -83,6 +86,7 @@ impl Question for Query {
     type Answer = ScanResults;
 
     const PATH: &str = "/v1/query";
+    const IS_CACHEABLE: bool = true;
 
     fn query(&self) -> Query {
         self.clone()

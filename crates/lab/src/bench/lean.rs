@@ -105,6 +105,7 @@ impl Question for Skimmed<'_> {
     type Answer = ScanResults;
 
     const PATH: &'static str = Query::PATH;
+    const IS_CACHEABLE: bool = true;
 
     fn query(&self) -> Query {
         self.query.query()
