@@ -57,6 +57,7 @@ Each row is one run of `scripts/appeal`. The quiet machine had 32 cores, 2M rows
 | Saturated | nginx fails every call, 8,000 | 8,096 | 0 | | 0 |
 | Saturated | Today's script, 1,000 | 1,090 | 85% | | 0 |
 | Saturated | 3,000, with nginx paused and then stopped | 823 | 4% | | 107. The load had fallen behind before the pause. |
+| Saturated | The same faults at 500, which the machine could carry | 496 | 19% | | 0 |
 
 **The collapse is not explained by a measurement.** It began within seconds of the first visitors. The load then took 23 cores and ran 4 s late, while nginx took under one and the mirror about one.
 nginx logged that the mirror had reset its TLS handshakes. The likely course is that a late or failed cache sent visitors to the validators, each with a handshake, and that those saturated the load, so that every later reply looked late too.
