@@ -102,8 +102,10 @@ impl PagedQuery {
         }
         let is_for_write = self.earlier_writes.is_some() || self.write.is_some() || self.check.is_some();
         let is_first_page = !may_overlap && query.scans.iter().all(|scan| scan.after.is_empty());
+        // A later query holds values from the replies before it, which are private unless they came from a cache too.
+        let is_public_so_far = self.shares.last_sender.is_none_or(|sender| sender >= client.selector.servers());
         let mut task = RequestTask::within(timeout, query, client, now).routed(routes, may_overlap);
-        if is_first_page && !is_for_write && !std::mem::replace(&mut self.has_tried_caches, true) {
+        if is_first_page && is_public_so_far && !is_for_write && !std::mem::replace(&mut self.has_tried_caches, true) {
             task = task.through_caches(self.cache_use.unwrap_or(client.limits.cache_use), client);
         }
         if self.replies() > 0 {

@@ -91,12 +91,15 @@ impl Proxy {
             return Ok((attestation, reply).into_response());
         };
         let truth = self.relay(method, target, body.clone());
-        let (request, transaction) = match (path, Request::decode(&body), Submission::decode(&body)) {
-            (QUERY, Ok(request), _) => (request, None),
-            (SUBMIT, _, Ok(submission)) => (submission.request, Some(submission.transaction)),
-            (BLOCKS | TIME, ..) => return Self::deliver(lie, truth).await,
-            _ => return Ok(truth.await?.into_response()),
-        };
+        // As a cache, it is asked by a GET.
+        let in_url = uri.query().and_then(|query| hex::decode(query.strip_prefix("request=")?).ok());
+        let (request, transaction) =
+            match (path, Request::decode(in_url.as_deref().unwrap_or(&body)), Submission::decode(&body)) {
+                (QUERY, Ok(request), _) => (request, None),
+                (SUBMIT, _, Ok(submission)) => (submission.request, Some(submission.transaction)),
+                (BLOCKS | TIME, ..) => return Self::deliver(lie, truth).await,
+                _ => return Ok(truth.await?.into_response()),
+            };
         let edited = |edit, truth: Bytes| {
             lies::with_one_row(edit, &request.query, &self.catalogue, &truth).map_or(truth, Bytes::from)
         };

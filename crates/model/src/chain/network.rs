@@ -1,7 +1,8 @@
 //! How a network began, and so all that a client must take on trust.
 
 use crate::{
-    Catalogue, ColumnId, Domain, Hash, Header, Height, History, PublicKey, Query, Scan, Timestamp, digest, wire,
+    Bucket, Catalogue, ColumnId, Domain, Grouping, Hash, Header, Height, History, PublicKey, Query, Scan, Timestamp,
+    digest, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -122,17 +123,26 @@ pub struct Cache {
 }
 
 impl Cache {
-    /// Whether the conditions of `query` mention only public columns.
+    /// Whether `query` compares only public columns. The edges of a band count too, since `FILTER (WHERE party = 5)` becomes one.
     pub fn may_see(&self, query: &Query, catalogue: &Catalogue) -> bool {
         let is_public = |scan: &Scan| {
             let Some(table) = catalogue.table(scan.table) else { return false };
-            let is_listed = |column: ColumnId| {
+            let groupings = scan.totals.as_ref().map_or(&[][..], |totals| &totals.group_by);
+            let is_compared = |column: ColumnId| {
+                let is_band = |by: &Grouping| by.column == column && matches!(by.bucket, Bucket::Band(_));
+                scan.condition.mentions(column) || groupings.iter().any(is_band)
+            };
+            let is_listed = |name: &str| {
                 self.public_columns.iter().any(|listed| {
                     let unqualified = listed.strip_prefix(&*table.name).and_then(|rest| rest.strip_prefix('.'));
-                    unqualified.unwrap_or(listed) == table.columns[column.index()].name
+                    unqualified.unwrap_or(listed) == name
                 })
             };
-            table.mentioned_by(&scan.condition).all(is_listed)
+            table
+                .columns
+                .iter()
+                .enumerate()
+                .all(|(n, column)| !is_compared(ColumnId(n as u8)) || is_listed(&column.name))
         };
         query.scans.iter().all(is_public)
     }

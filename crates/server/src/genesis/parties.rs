@@ -139,7 +139,10 @@ impl Parties {
         require(given.founding == agreed.founding && given.catalogue == agreed.catalogue, "the schema or the notice")?;
         require(given.servers == agreed.servers && given.tls_roots == agreed.tls_roots, "the addresses or TLS roots")?;
         require(given.publishers == agreed.publishers, "the publishers")?;
-        require(*given == Network { caches: given.caches.clone(), checked: given.checked.clone(), ..agreed }, "its id")?;
+        require(
+            *given == Network { caches: given.caches.clone(), checked: given.checked.clone(), ..agreed },
+            "its id",
+        )?;
         require(given.founding.time <= now().after(AHEAD_MAX), "its date, which is ahead of this machine's clock")?;
         let tries = self.build(dir, scratch, first_rows)?;
         let part = "the members' keys, their quotas, the capacity, the sites or the first rows (the default quotas of an earlier version were \

@@ -1,6 +1,10 @@
 //! A cache is held to all that a server is, so it can only withhold an answer.
 
-use crate::{clocks::a_week_apart, forks::parted, *};
+use crate::{
+    clocks::{KINDS, a_week_apart, false_reading, lie},
+    forks::parted,
+    *,
+};
 use troth_client::{Accepted, CacheUse, Call, Delivery, Event, RequestTask, Step, Warrant};
 use troth_model::{Cache, Hash, Height, Moment, wire};
 use troth_verify::{ScanResults, Verified};
@@ -155,29 +159,30 @@ fn a_cache_that_ignores_the_floor_is_passed_by() {
     }
 }
 
-/// The cache has last week's reply. Beside it, it sends today's reading, one that it recorded then, or none.
+/// The cache has last week's reply, and the keys of servers 9 to 11. Beside it, it sends every kind of false reading.
 #[test]
 fn a_phone_that_uses_caches_and_whose_clocks_both_stopped() {
     let (old, new) = a_week_apart();
-    for (frozen, kind) in [recent, returning].into_iter().flat_map(|frozen| [0, 1, 2].map(|kind| (frozen, kind))) {
-        let mut recorded = Vec::new();
-        let record = |call: &Call, time| serve(&old, call, time).inspect(|reply| recorded.clone_from(reply));
-        assert_eq!(warrant(ask(&mut frozen(&old), notes(&old), record, &old)).server, CACHE);
-
-        let mut light_client = frozen(&old);
-        light_client.time = new.header().time;
-        let replay = |call: &Call, time| match kind {
-            _ if call.body.is_empty() => serve(&old, call, time),
-            0 => serve(&old, call, time),
-            1 => Ok(recorded.clone()),
-            _ => Ok(Vec::new()),
+    for (frozen, kind) in [recent, returning].into_iter().flat_map(|frozen| (0..KINDS).map(move |kind| (frozen, kind)))
+    {
+        let replay = |call: &Call, time| match call.body.is_empty() {
+            true => serve(&old, call, time),
+            false if call.target == "/v1/time" => {
+                let reading = false_reading(kind, &old, Hash(call.body[..].try_into().unwrap()), time);
+                Ok(reading.as_ref().map(wire::encode).unwrap_or_default())
+            }
+            false => Ok(lie(kind, &old, &request_in(call), time)),
         };
-        let answer = ask(&mut light_client, notes(&old), replay, &new).0.unwrap();
-        assert_eq!(
-            (answer.warrant.server, answer.value.pieces[0].rows.len()),
-            (0, 1),
-            "a week-old answer was accepted"
-        );
+        let a_week_later = || {
+            let mut light_client = frozen(&old);
+            light_client.time = new.header().time;
+            light_client
+        };
+        let (ending, gets) = ask(&mut a_week_later(), notes(&old), replay, &old);
+        assert!(ending.is_err() && !gets.is_empty(), "a week-old answer was accepted");
+
+        let answer = ask(&mut a_week_later(), notes(&old), replay, &new).0.unwrap();
+        assert_eq!((answer.warrant.server, answer.value.pieces[0].rows.len()), (0, 1));
         assert!(answer.warrant.age_proven && answer.warrant.age < 5 * SECOND);
     }
 }
@@ -290,8 +295,16 @@ fn a_strict_read_and_a_query_by_a_column_that_is_not_public_go_to_no_cache() {
     let mut strict = new_client(5, 1, Limits { strict: true, ..Limits::default() });
     assert!(ask(&mut strict, notes(&live), cache(&live, &live), &live).1.is_empty());
 
-    for sql in ["id = 7", "id + 1 = 8 OR id * id < 0", "NOT id IN (1, 2)"] {
-        let query = specimen::query(&live, &format!("SELECT * FROM notes WHERE {sql}"));
+    let by_version = specimen::query(&live, "SELECT * FROM notes WHERE _since = 7");
+    assert!(ask(&mut new_client(5, 1, Limits::default()), by_version, cache(&live, &live), &live).1.is_empty());
+
+    for sql in [
+        "SELECT * FROM notes WHERE id = 7",
+        "SELECT * FROM notes WHERE id + 1 = 8 OR id * id < 0",
+        "SELECT * FROM notes WHERE NOT id IN (1, 2)",
+        "SELECT count(*), count(*) FILTER (WHERE id = 7) FROM notes",
+    ] {
+        let query = specimen::query(&live, sql);
         assert!(ask(&mut new_client(5, 1, Limits::default()), query.clone(), cache(&live, &live), &live).1.is_empty());
         for (listed, is_public) in [("id", true), ("notes.id", true), ("other.id", false), ("notes", false)] {
             let cache = Cache { url: String::new(), public_columns: vec![listed.into()] };

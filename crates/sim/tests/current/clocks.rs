@@ -1,29 +1,34 @@
 //! Whatever the client's own clocks say.
 
 use crate::*;
-use troth_model::{Coverage, Height, Moment, Nonce, SecretKey};
+use troth_model::{Coverage, Hash, Height, Moment, Nonce, SecretKey, TimeReading};
 
-const KINDS: usize = 6;
+pub const KINDS: usize = 6;
 
-/// Answers from `old`. The liars hold the keys of servers 9 to 11, and can have any nonce stamped by the others.
-fn lie(kind: usize, old: &TestChain, request: &Request, time: Timestamp) -> Vec<u8> {
-    let (then, bytes) = (old.header().time, old.serve(request, time).unwrap());
+/// Answers from `old`, with a false reading.
+pub fn lie(kind: usize, old: &TestChain, request: &Request, time: Timestamp) -> Vec<u8> {
+    let bytes = old.serve(request, time).unwrap();
     let (reply, Some(nonce)) = (Reply::decode(&bytes).unwrap(), request.freshness.nonce()) else { return bytes };
-    let with_honest = |honest| old.reading(nonce, &[(0, honest), (9, then), (10, then), (11, then)]);
+    Reply { reading: false_reading(kind, old, nonce.leaf(), time), ..reply }.encode()
+}
+
+/// The liars hold the keys of servers 9 to 11, and can have any `leaf` stamped by the others.
+pub fn false_reading(kind: usize, old: &TestChain, leaf: Hash, time: Timestamp) -> Option<TimeReading> {
+    let then = old.header().time;
+    let with_honest = |honest| old.reading_of_leaf(leaf, &[(0, honest), (9, then), (10, then), (11, then)]);
     let recorded = old.reading(Nonce([0; 32]), &[0, 9, 10, 11].map(|server| (server, then)));
-    let reading = match kind % KINDS {
-        0 => reply.reading.clone(),
+    match kind % KINDS {
+        0 => Some(old.reading_of_leaf(leaf, &[0, 1, 2, 3].map(|server| (server, time)))),
         1 => None,
         2 => Some(recorded),
-        3 => Some(old.reading(nonce, &[(9, then), (10, then), (11, then)])),
+        3 => Some(old.reading_of_leaf(leaf, &[(9, then), (10, then), (11, then)])),
         4 => Some(with_honest(time)),
         _ => {
             let mut reading = with_honest(time);
             reading.stamps[0] = recorded.stamps[0];
             Some(reading)
         }
-    };
-    Reply { reading, ..reply }.encode()
+    }
 }
 
 /// The network, and the same a week later, when it has one note.

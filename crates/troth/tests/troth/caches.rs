@@ -1,10 +1,16 @@
 //! Replies may pass through an HTTP cache, and one that keeps them too long, or mixes them up, fools nobody.
 
 use crate::{
+    epochs::same_rules,
+    following::pay,
+    governance::pass,
     harness::{Output, Site, payment, until},
+    histories::{assert_says_restarted, restart, with_a_backup},
+    mirrors::wait_for_blocks,
     relay::{Exchange, Response, relay},
 };
 use rustix::process::{Signal, geteuid};
+use serde_json::json;
 use std::{
     collections::HashMap,
     env, fs,
@@ -153,9 +159,69 @@ fn a_cache_sees_only_public_queries_outside_transactions_unless_it_is_asked_for(
     assert!(is_seen(&[], public) && is_seen(&["--cached"], own));
     assert!(!is_seen(&[], own) && !is_seen(&["--uncached"], public));
     assert!(!is_seen(&[], &format!("SELECT * FROM entries WHERE party IN (SELECT 5) AND fund = 7; {own}")));
+    assert!(!is_seen(&[], "SELECT count(*), count(*) FILTER (WHERE party = 5) FROM entries WHERE fund = 7"));
     assert!(!is_seen(&["--cached", "--strict"], public));
     assert!(!is_seen(&["--cached"], &format!("BEGIN; {public}; {}; {COUNT}; COMMIT", payment(1, 1, 7, 500))));
     assert!(!is_seen(&["--server", &site.network().servers[1].url], public));
+}
+
+/// The second query of each compares only `fund`, but with the funds to which one donor has given.
+#[test]
+fn a_cache_sees_no_query_that_follows_from_a_private_one() {
+    let site = Site::openhand(1);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    let origin = site.network().servers[0].url.clone();
+    let (url, seen) = watched(move |request| request.pass_to(&origin));
+    site.write("net/network.json", serde_json::to_string(&listing(&site, &url)).unwrap());
+    for sql in [
+        "SELECT id FROM entries WHERE fund = (SELECT max(fund) FROM entries WHERE id = 1)",
+        "SELECT id FROM entries WHERE fund IN (SELECT fund + 0 FROM entries WHERE id = 1)",
+    ] {
+        assert_eq!(site.rows(sql), json!([[1]]));
+        assert_eq!(take_count(&seen, ""), 0, "{sql}");
+    }
+    assert_eq!(site.rows("SELECT id FROM entries WHERE fund = (SELECT max(fund) FROM entries)"), json!([[1]]));
+    assert!(take_count(&seen, "GET") >= 2);
+}
+
+#[test]
+fn a_cache_brings_a_client_through_epochs_and_stops_it_at_a_restart() {
+    let (mut site, from) = with_a_backup(4);
+    let long = ["--network", "cached.json", "--max-age", "600"];
+    let list = |site: &Site, url: &str| site.write("cached.json", serde_json::to_string(&listing(site, url)).unwrap());
+    let origin = site.network().servers[0].url.clone();
+    let (honest, seen) = watched(move |request| request.pass_to(&origin));
+    // It goes on giving its first reply, which is of the first epoch and history.
+    let (keeper, _) = cache(&site, |_| "anything".into());
+    let count = |site: &Site, url: &str, home: &str| {
+        list(site, url);
+        site.sql_with(&[&long[..], &["--home", home]].concat(), COUNT)
+    };
+    assert_eq!(count(&site, &keeper, "early").expect("verified")["rows"], json!([[1]]));
+
+    pass(&site, &same_rules());
+    wait_for_blocks(&site, 4);
+    pay(&site, 2);
+    for (url, home) in [(&honest, "early"), (&honest, "new"), (&keeper, "early"), (&keeper, "newer")] {
+        assert_eq!(count(&site, url, home).expect("verified")["rows"], json!([[2]]), "{home}");
+    }
+    assert!(take_count(&seen, "GET") >= 2);
+
+    site.write("later.json", site.run(&["cluster", "export", "--network", "net/network.json"]).stdout);
+    let name = restart(&mut site, 4, from);
+    for (url, home) in [(&honest, "early"), (&keeper, "new")] {
+        let output = count(&site, url, home);
+        assert_says_restarted(&(output.stdout + &output.stderr), from, &name);
+    }
+    pay_as_new(&site, 3);
+    pay_as_new(&site, 4);
+    for (url, home) in [(&honest, "after"), (&keeper, "after"), (&keeper, "last")] {
+        assert_eq!(count(&site, url, home).expect("verified")["rows"], json!([[3]]), "{home}");
+    }
+}
+
+fn pay_as_new(site: &Site, id: u64) {
+    site.sql_with(&["--home", "writer"], &payment(id, 1, 7, 5)).expect("committed");
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn accept(site: &Site, file: &str, name: &str) {
 }
 
 #[track_caller]
-fn assert_says_restarted(said: &str, from: u64, name: &str) {
+pub fn assert_says_restarted(said: &str, from: u64, name: &str) {
     assert!(said.contains(&format!("restarted from height {from}, as history {name}")), "{said}");
     assert!(["lied", "damaged", "fork"].iter().all(|word| !said.contains(word)), "{said}");
 }

@@ -1,15 +1,15 @@
 //! The real client, with a lying proxy in front of a real server.
 
 use crate::sandbox::{four_servers, small_ledger};
-use std::time::Duration;
-use troth_client::{Error, Fault, LightClient, Limits, Outcome, Servers};
+use std::{sync::Arc, time::Duration};
+use troth_client::{CacheUse, Error, Fault, LightClient, Limits, Outcome, Servers};
 use troth_lab::{
     Sandbox,
     liar::{Liar, Lie},
     openhand,
     openhand::OpenhandError,
 };
-use troth_model::ServerAddress;
+use troth_model::{Cache, ServerAddress};
 use troth_testkit::workload::{Class, Ledger};
 use troth_verify::Rejection;
 
@@ -71,6 +71,37 @@ async fn catch(sandbox: &Sandbox, ledger: &Ledger, lie: Lie, sql: &str, n: u64) 
     assert_eq!(answer.warrant.server, 1);
     light_client.prefer(1);
     assert_eq!(answer.rows, openhand::ask(&light_client, sql).await.unwrap().rows);
+}
+
+#[test]
+fn each_lie_of_a_cache_is_caught_and_a_server_then_answers() {
+    let ledger = small_ledger(1);
+    let sandbox = four_servers(&ledger);
+    let sql = "SELECT * FROM entries WHERE fund = 0 AND kind = 'payment' AND amount > 100000";
+    let catalogue = Arc::new(openhand::catalogue(openhand::Rules::Solvent).with_quotas_and_governance());
+    let catch = async |lie, n| {
+        let liar = Liar::start(lie, &sandbox.network().servers[0].url, catalogue.clone()).await.unwrap();
+        liar.switch((lie == Lie::ReplayStale).then_some(lie));
+        let mut network = sandbox.network().clone();
+        network.caches = vec![Cache { url: liar.url().into(), public_columns: Vec::new() }];
+        let timeout = Duration::from_secs(60);
+        let limits = Limits { timeout, patience: timeout, cache_use: CacheUse::Always, ..Limits::default() };
+        let light_client = LightClient::new(&Servers::new(&network).unwrap(), limits);
+        let cache = network.servers.len();
+
+        assert_eq!(openhand::ask(&light_client, sql).await.unwrap().warrant.server, cache);
+        let write = ledger.write(n);
+        openhand::write(&light_client, sandbox.keys().of(write.entry().charity), &write.sql()).await.unwrap();
+        liar.switch(Some(lie));
+        let answer = openhand::ask(&light_client, sql).await.unwrap();
+        let failure = answer.warrant.failures.iter().find(|failure| failure.server == cache);
+        assert!(failure.is_some_and(|one| is_caught_as_it_should_be(lie, &one.fault)), "{lie:?}: {failure:?}");
+        assert!(answer.warrant.server < cache && answer.warrant.age_proven);
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (lie, n) in [Lie::OmitRow, Lie::AlterRow, Lie::ReplayStale, Lie::AnswerAnother].into_iter().zip(0..) {
+        runtime.block_on(catch(lie, n));
+    }
 }
 
 #[test]
