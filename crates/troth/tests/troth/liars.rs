@@ -91,7 +91,8 @@ fn each_lie_of_a_cache_is_caught_and_a_server_then_answers() {
 
         assert_eq!(openhand::ask(&light_client, sql).await.unwrap().warrant.server, cache);
         let write = ledger.write(n);
-        openhand::write(&light_client, sandbox.keys().of(write.entry().charity), &write.sql()).await.unwrap();
+        let outcome = openhand::write(&light_client, sandbox.keys().of(write.entry().charity), &write.sql()).await;
+        assert!(matches!(outcome, Ok(Outcome::Included { .. })));
         liar.switch(Some(lie));
         let answer = openhand::ask(&light_client, sql).await.unwrap();
         let failure = answer.warrant.failures.iter().find(|failure| failure.server == cache);
