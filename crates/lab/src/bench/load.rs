@@ -205,7 +205,9 @@ impl Crowd {
         let mut thought_for = None;
         for query in 0..visit.queries {
             let must_connect = client.open_sockets.load(Relaxed) == 0;
-            let has_socket = !must_connect || turn.has_room && self.wait_for_socket().await;
+            // Most of an appeal's visitors never get a socket of their own. If each queued for one, the queue would never drain.
+            let skips_queue = self.load.setting.is_appeal && self.sockets().have_room();
+            let has_socket = !must_connect || skips_queue || turn.has_room && self.wait_for_socket().await;
             let sent = self.log.now();
             let number = turn.n * visitors::QUERIES.end + query;
             let question = self.question(number, due);
