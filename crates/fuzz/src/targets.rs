@@ -11,6 +11,7 @@ mod epochs;
 mod forgery;
 mod fork;
 mod http;
+mod image;
 mod import;
 mod literal;
 mod memory;
@@ -45,6 +46,7 @@ pub const TARGETS: &[crate::Target] = targets![
     forgery,
     fork,
     http,
+    image,
     import,
     literal,
     memory,

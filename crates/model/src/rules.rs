@@ -16,6 +16,8 @@ pub struct Rules {
     pub version: u16,
     /// Whether a restart from old data begins with a naming block, which gives the new history a name of its own.
     pub names_histories: bool,
+    /// Whether servers pack their cold images. It changes no block, but Troth 0.2.1 could not open their stores afterwards.
+    pub packs_images: bool,
     /// Whether no key can be both a server's and a member's, or come back after it was revoked.
     pub keeps_roles_apart: bool,
     /// Whether a transaction is aborted, and not rejected, if others' writes have made its reads too costly to check.
@@ -100,6 +102,7 @@ impl Rules {
     pub const V1: &Self = &Self {
         version: 1,
         names_histories: false,
+        packs_images: false,
         keeps_roles_apart: false,
         aborts_for_old_reads: false,
         has_revocable_votes: false,
@@ -179,6 +182,7 @@ impl Rules {
         withholds_text_from_reasons: true,
         checks_name_their_zone: true,
         names_histories: true,
+        packs_images: true,
         gives_notice: true,
         has_permanent_ids: true,
         dialect_of_views: 5,

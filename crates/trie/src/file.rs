@@ -5,6 +5,7 @@
 //! owners have been dropped *and* a later save has become durable, so a crash always finds the last save intact.
 
 mod owners;
+mod packing;
 mod space;
 mod zeroing;
 
@@ -27,6 +28,10 @@ use troth_model::wire::{self, Reader};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const BLOCK_BYTES: usize = 4096;
+/// The greatest length of a packed extent.
+pub const PACKED_BYTES_MAX: usize = (1 << PACKED_LENGTH_BITS) - 1;
+const PACKED_LENGTH_BITS: u32 = 19;
+const IS_PACKED: u32 = 1 << 31;
 /// The file starts with the two copies of the journal's superblock.
 const RESERVED_BYTES: u64 = 2 * BLOCK_BYTES as u64;
 
@@ -50,6 +55,8 @@ pub struct File {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Location {
     first_block: u32,
+    /// If the top bit is set, the extent is a packed image. The next 12 bits then say where in its first block it begins,
+    /// and the last 19 are its length.
     length: u32,
     checksum: u64,
 }
@@ -148,8 +155,8 @@ impl File {
 
     /// The same, into an empty vector.
     pub fn read_into(&self, location: Location, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
-        bytes.reserve_exact(location.length as usize);
-        bytes.resize(location.length as usize, 0);
+        bytes.reserve_exact(location.length());
+        bytes.resize(location.length(), 0);
         let mut read = |may_wait| match may_wait {
             true => self.store.read(location.offset(), bytes).map(|()| true),
             false => self.store.read_cached(location.offset(), bytes),
@@ -211,7 +218,7 @@ impl File {
             pointers = owned.collect::<Result<Vec<_>, _>>()?.concat();
         }
 
-        used.par_sort_unstable_by_key(|location| location.first_block);
+        used.par_sort_unstable_by_key(Location::offset);
         let mut owners = lock(&self.owners);
         used.dedup_by(|later, first| (later == first).then(|| owners.add(*first)).is_some());
         *lock(&self.free) = FreeSpace::around(RESERVED_BYTES, used.iter().map(Location::bytes))?;
@@ -243,12 +250,29 @@ impl File {
 }
 
 impl Location {
-    fn offset(&self) -> u64 {
-        u64::from(self.first_block) * BLOCK_BYTES as u64
+    fn packed(offset: u64, bytes: &[u8]) -> Self {
+        assert!((1..=PACKED_BYTES_MAX).contains(&bytes.len()), "a longer image is not packed");
+        let start = (offset % BLOCK_BYTES as u64) as u32;
+        let length = IS_PACKED | start << PACKED_LENGTH_BITS | bytes.len() as u32;
+        Self { first_block: block_at(offset), length, checksum: xxh3_64(bytes) }
     }
 
+    pub fn is_packed(self) -> bool {
+        self.length & IS_PACKED != 0
+    }
+
+    pub fn length(self) -> usize {
+        if self.is_packed() { self.length as usize & PACKED_BYTES_MAX } else { self.length as usize }
+    }
+
+    fn offset(&self) -> u64 {
+        let start = if self.is_packed() { (self.length & !IS_PACKED) >> PACKED_LENGTH_BITS } else { 0 };
+        u64::from(self.first_block) * BLOCK_BYTES as u64 + u64::from(start)
+    }
+
+    /// How much of the file the extent takes. Only a packed one has no padding.
     pub fn padded_bytes(&self) -> u64 {
-        u64::from(self.length).next_multiple_of(BLOCK_BYTES as u64)
+        (if self.is_packed() { self.length() } else { self.length().next_multiple_of(BLOCK_BYTES) }) as u64
     }
 
     /// The part of the file that the extent takes.

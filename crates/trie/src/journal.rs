@@ -5,7 +5,7 @@
 //! one record in place of all those below it. A save
 //!
 //! 1. writes the new images, and appends to the [`log`] how the segments differ from the last save's;
-//! 2. [evicts](eviction) what is cold, and lets the [`cleaner`] copy the oldest records forward, so that the start of the log can be dropped;
+//! 2. [packs](recoding) and [evicts](eviction) what is cold, and lets the [`cleaner`] copy the oldest records forward, so that the start of the log can be dropped;
 //! 3. syncs, and only then writes the [`superblock`], which points to the end of the log.
 //!
 //! Nothing that the old superblock leads to is overwritten before the new one is durable. So a save is atomic, the log has
@@ -16,6 +16,7 @@ mod eviction;
 mod log;
 mod overlap;
 mod ranking;
+mod recoding;
 mod record;
 mod recovery;
 mod superblock;
@@ -36,6 +37,7 @@ use eviction::Eviction;
 use foldhash::{HashMap, HashMapExt};
 use log::Log;
 use overlap::NewImages;
+use recoding::Recoding;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use superblock::Superblock;
 
@@ -56,11 +58,13 @@ pub struct Journal {
     log: Log,
     cleaner: Cleaner,
     eviction: Eviction,
+    recoding: Recoding,
     /// The tries of the last save. Holding them keeps their images from being overwritten.
     saved: Vec<Root>,
     usage: Usage,
     /// The number of the last save.
     sequence: u64,
+    saves_since_start: u32,
     /// After a failure, memory and disk may disagree, so every later save fails too.
     failure: Option<StoreError>,
 }
@@ -76,9 +80,11 @@ impl Journal {
             log: Log::default(),
             cleaner: Cleaner::default(),
             eviction: Eviction::default(),
+            recoding: Recoding::default(),
             saved: Vec::new(),
             usage: Usage::default(),
             sequence: 0,
+            saves_since_start: 0,
             failure: None,
         })
     }
@@ -108,6 +114,7 @@ impl Journal {
         let storage = self.storage.clone();
         storage.prepare_to_write()?;
         self.sequence += 1;
+        self.saves_since_start = self.saves_since_start.saturating_add(1);
 
         let written_before = self.log.written_bytes();
         let is_full = self.is_memory_full();
@@ -136,6 +143,7 @@ impl Journal {
                 segment.set_charge(None);
                 self.log.put(&storage.file, trie, segment)?;
             }
+            self.recode(shapes)?;
             self.evict(shapes)?;
             self.clean(shapes, self.log.written_bytes() - written_before)
         })?;
@@ -155,10 +163,11 @@ impl Journal {
             note: note.to_vec(),
             rest_of_note: self.rest_of_note.as_ref().map(|extent| extent.location),
         };
-        superblock.commit(&storage.file)?;
+        superblock.commit(&storage.file, shapes.iter().any(|shape| shape.rules.packs_images))?;
         // They would keep the extents of the pages that were evicted from being reused.
         drop(pins);
         storage.file.reuse_dropped();
+        self.release_free_space();
         self.log.evict_flushed(&storage.file);
         Ok(())
     }

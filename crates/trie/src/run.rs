@@ -74,6 +74,18 @@ pub fn read(run: &[u8]) -> Result<Items<'_>, Malformed> {
     Ok(items)
 }
 
+/// Appends the run from which [`read`] would get `items`.
+pub fn write_as_read(items: &[Item], out: &mut Vec<u8>) {
+    for item in items {
+        if item.page_rows > 0 {
+            wire::put_varint(out, item.page_rows.into());
+            wire::put_bytes(out, item.page_seal);
+        }
+        wire::put_varint(out, item.fork.into());
+        wire::put_bytes(out, item.row);
+    }
+}
+
 /// Reads only the rows of a run.
 pub struct Rows<'a> {
     reader: Reader<'a>,

@@ -232,8 +232,14 @@ impl Access<'_> {
                 return Ok((Expanded::top(self.shape, base_seal, &items)?, None));
             }
             let loaded = contents.load(self)?;
-            let tail = loaded.tail()?.ok_or_else(|| self.damaged())?;
-            let (base_seal, items) = tail.read()?;
+            let (tail, decoded);
+            let (base_seal, items) = if let Some(image) = loaded.packed_tail() {
+                decoded = image.tail_rows()?.ok_or_else(|| self.damaged())?;
+                (decoded.0, decoded.1.items())
+            } else {
+                tail = loaded.tail(self.shape)?.ok_or_else(|| self.damaged())?;
+                tail.read()?
+            };
             // A reader nearly always goes on to the base, which would otherwise be read a second time.
             if !base_seal.is_empty() {
                 self.cached(Part::Base, segment, base_seal, || self.expand_base(&loaded))?;
@@ -259,12 +265,38 @@ impl Access<'_> {
         if nodes.root().seal() != page.seal() {
             return Err(self.damaged());
         }
-        if pages.as_ref().is_some_and(|pages| pages[page.page_number()].set(nodes.clone()).is_ok()) {
-            // This counts as no further use of the base, and fails only if that has just been evicted.
+        if pages.is_some_and(|pages| pages[page.page_number()].set(nodes.clone()).is_ok()) {
+            self.weigh_again(segment, base);
+        }
+        Ok(nodes)
+    }
+
+    /// Decodes the rows of a closed page without hashing them, unless they are at hand. Returns the memory that this has added.
+    #[inline]
+    pub fn decode_page(self, segment: &Segment, base: &Arc<Expanded>, page: NodeRef) -> Result<usize, StoreError> {
+        let added_bytes = base.decode(page)?;
+        if added_bytes > 0 {
+            self.weigh_again(segment, base);
+            read_budget::enter_page()?;
+        }
+        Ok(added_bytes)
+    }
+
+    /// The only row of a segment's part that could have `key`.
+    pub fn candidate<'p>(self, segment: &Segment, part: &'p Arc<Expanded>, key: &[u8]) -> Result<&'p [u8], StoreError> {
+        let (row, added_bytes) = part.candidate(key)?;
+        if added_bytes > 0 {
+            self.weigh_again(segment, part);
+        }
+        Ok(row)
+    }
+
+    /// Tells the cache that a base has grown. This counts as no further use of the base, and does nothing if that has been evicted.
+    fn weigh_again(self, segment: &Segment, base: &Arc<Expanded>) {
+        if let pages @ Some(_) = base.opened_pages() {
             let key = (self.shape.id, Part::Base, place_of(segment));
             drop(self.storage.cache.replace(key, Cached::part(base.clone(), pages), true));
         }
-        Ok(nodes)
     }
 
     pub fn open_links(self, comb: &Comb) -> Result<Arc<Links>, StoreError> {
@@ -272,7 +304,7 @@ impl Access<'_> {
         if let Some(Cached::Links(links)) = self.storage.cache.get(&(self.shape.id, Part::Links, seal::hash(seal))) {
             return Ok(links);
         }
-        let links = Links::new(self.shape, comb.spine().image.read(&self.storage.file)?, comb.hole.label())?;
+        let links = Links::new(self.shape, comb.spine().image.read(self)?, comb.hole.label())?;
         if links.seal(links.top()) != seal {
             return Err(self.damaged());
         }
@@ -323,7 +355,7 @@ impl Access<'_> {
     /// Returns false if the cache has no room for it.
     pub fn keep_image(self, image: &Arc<Image>) -> Result<bool, StoreError> {
         let key = self.image_key(image);
-        let bytes = self.kept_image(image).map_or_else(|| image.read(&self.storage.file), Ok)?;
+        let bytes = self.kept_image(image).map_or_else(|| image.read(self), Ok)?;
         self.storage.cache.insert(key, Cached::Image { bytes, _image: Arc::downgrade(image) });
         Ok(self.storage.cache.contains_key(&key))
     }
@@ -350,6 +382,10 @@ impl Access<'_> {
     }
 
     fn expand_base(self, loaded: &Loaded) -> Result<NewPart, StoreError> {
+        if let Some(image) = loaded.packed_base().filter(|image| !image.pages().is_empty()) {
+            let (base, pages) = Expanded::packed_base(self.shape, image)?;
+            return Ok((base, Some(pages)));
+        }
         let items = loaded.base(self.shape)?;
         if items.is_empty() {
             return Err(self.damaged());

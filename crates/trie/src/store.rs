@@ -31,4 +31,7 @@ pub trait Store: Send + Sync {
 
     /// Drops a synced range from the operating system's cache. This is only a hint.
     fn evict(&self, _offset: u64, _length: u64) {}
+
+    /// Gives the disk space of some whole blocks back to the file system. They may then read as zeros. This is only a hint.
+    fn release(&self, _offset: u64, _length: u64) {}
 }

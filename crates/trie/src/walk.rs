@@ -246,6 +246,12 @@ impl<'a> Walk<'a> {
     ) -> Result<(), E> {
         let (mut next, mut later) = (Some(top), SmallVec::<[Node; 8]>::new());
         while let Some(node) = next.take().or_else(|| later.pop()) {
+            if let Place::InSegment { segment, part, node } = node.0
+                && node.kind() == Kind::Page
+                && let added_bytes @ 1.. = self.access.decode_page(segment, part, node)?
+            {
+                self.count_opened(added_bytes)?;
+            }
             // If every node weighs 1, no seal is needed, and pages need not be hashed.
             if let Place::InSegment { part, node, .. } = node.0
                 && (self.is_light || node.kind() == Kind::Row)
@@ -275,8 +281,9 @@ impl<'a> Walk<'a> {
         page: NodeRef,
     ) -> Result<Node<'n>, StoreError> {
         base.prefetch_rows(page);
+        let decoded_bytes = self.access.decode_page(segment, base, page)?;
         let nodes = self.access.open_page(segment, base, page)?;
-        self.count_opened(nodes.memory_bytes())?;
+        self.count_opened(decoded_bytes + nodes.memory_bytes())?;
         let node = self.pages.hold(nodes).root_at(page);
         Ok(Node(Place::InSegment { segment, part: base, node }))
     }

@@ -60,6 +60,7 @@ pub(crate) fn fill(
         timeline: Timeline::new(ledger.scale(), placement),
         dice: Dice::new(ledger.seed(), Stream::History, 0),
         block: 0,
+        parent: Hash::default(),
         last_paid: [0; MEMBERS as usize],
         genesis,
         ledger,
@@ -118,6 +119,8 @@ struct Writer<'a> {
     dice: Dice,
     /// The block that is being written.
     block: u64,
+    /// The hash of the header before it.
+    parent: Hash,
     /// The block that wrote each member's newest quota.
     last_paid: [u64; MEMBERS as usize],
 }
@@ -154,11 +157,12 @@ impl Writer<'_> {
             time: self.timeline.time(self.block),
             view: self.block,
             leader: self.dice.below(12) as u16,
-            parent: Hash(random_bytes(&mut self.dice)),
+            parent: self.parent,
             block: Hash(random_bytes(&mut self.dice)),
             state: Hash(random_bytes(&mut self.dice)),
             next_committee: Hash(self.constant(1)),
         };
+        self.parent = header.hash();
         let row = row::encode(&[
             Cell::Int(self.timeline.version(self.block + 1, 0).0),
             Cell::Null,

@@ -112,7 +112,7 @@ impl Unpacked {
             let contents = side.parked_contents(access)?;
             let image = contents.image.ok_or(Malformed("segment"))?;
             write_side(&mut spine, side, matches!(contents.tail, Tail::Parked), &image.filter.0);
-            wire::put_bytes(&mut rows, &image.read(&access.storage.file)?.0);
+            wire::put_bytes(&mut rows, &image.read(access)?.0);
         }
         spine.shrink_to_fit();
         rows.shrink_to_fit();

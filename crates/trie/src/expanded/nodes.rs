@@ -35,7 +35,7 @@ pub struct NodeRef<'a> {
 pub enum Kind {
     Row = 0,
     Branch = 1,
-    /// A subtree of two or more rows, whose nodes are in another buffer.
+    /// A subtree whose nodes are in another buffer. Only in a packed base can it be a single row.
     Page = 2,
     /// The segment's base, which is another part.
     Base = 3,
@@ -51,14 +51,24 @@ impl Nodes {
             if first.page_rows == 1 {
                 builder.leaf(first)?;
             } else {
-                let seal = builder.seals.known(first.page_seal);
-                builder.push(
-                    first.fork,
-                    Planned { kind: Kind::Page, rows: first.page_rows, seal, left_bytes: closed },
-                    0,
-                );
+                builder.closed_page(first.fork, first.page_rows, first.page_seal, closed);
                 closed += 1;
             }
+        }
+        builder.join_before(0)?;
+        Ok((builder.finish(), closed as usize))
+    }
+
+    /// The same from the fork, the number of rows and the seal of each page. All of them stay closed.
+    pub fn of_closed_pages<'s>(
+        shape: &Shape,
+        pages: impl Iterator<Item = (u16, u16, &'s [u8])>,
+    ) -> Result<(Self, usize), Malformed> {
+        let (mut builder, mut closed) = (Builder::new(shape), 0);
+        for (fork, rows, seal) in pages {
+            builder.join_before(fork)?;
+            builder.closed_page(fork, rows, seal, closed);
+            closed += 1;
         }
         builder.join_before(0)?;
         Ok((builder.finish(), closed as usize))
@@ -201,6 +211,12 @@ impl<'a> Builder<'a> {
             self.branch(left.rows + right.rows, left, right)?;
         }
         Ok(())
+    }
+
+    #[inline(always)]
+    fn closed_page(&mut self, fork: u16, rows: u16, seal: &[u8], number: u32) {
+        let seal = self.seals.known(seal);
+        self.push(fork, Planned { kind: Kind::Page, rows, seal, left_bytes: number }, 0);
     }
 
     #[inline(always)]

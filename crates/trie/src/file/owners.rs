@@ -29,8 +29,8 @@ pub struct Pointer {
 
 #[derive(Default)]
 pub struct Owners {
-    /// How many owners an extent has beyond its first, by its first block.
-    further: HashMap<u32, u32>,
+    /// How many owners an extent has beyond its first, by its offset.
+    further: HashMap<u64, u32>,
     /// The owners that were dropped since the last save. The state on disk may need their extents, so they still count.
     pub dropped: Vec<Pointer>,
     /// Last owners that no save ever relied on, whose blocks are free at once.
@@ -42,12 +42,12 @@ pub struct Owners {
 impl Owners {
     /// The extent must have an owner already.
     pub fn add(&mut self, location: Location) {
-        *self.further.entry(location.first_block).or_default() += 1;
+        *self.further.entry(location.offset()).or_default() += 1;
     }
 
     /// Takes an owner away, and discards the extent if that was its last.
     pub fn remove(&mut self, pointer: Pointer) {
-        match self.further.entry(pointer.location.first_block) {
+        match self.further.entry(pointer.location.offset()) {
             Entry::Vacant(_) if pointer.is_list => self.discarded_lists.push(pointer.location),
             Entry::Vacant(_) => self.discarded.push(pointer.location),
             Entry::Occupied(further) if *further.get() == 1 => drop(further.remove()),

@@ -14,6 +14,7 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 const FILE_BYTES_MAX: u64 = u32::MAX as u64 * BLOCK;
 /// One part in so many of the file may be left in gaps that are too short for a run.
 const GAPS_SHARE: u64 = 16;
+const LONG_RUN_BLOCKS_MIN: u32 = 16;
 
 /// Maximal gaps between extents. The last gap reaches the greatest size of a file, so the file grows only when no other fits.
 #[derive(Default)]
@@ -76,11 +77,23 @@ impl FreeSpace {
     pub fn take_run(&mut self, least: u32, wanted: u32) -> Result<Range<u64>, StoreError> {
         let end = self.used_end();
         let gaps_blocks = self.free_blocks.saturating_sub(blocks_in(&(end..FILE_BYTES_MAX)).into());
-        let blocks = match self.by_blocks.iter().rfind(|&&(_, start)| start != end) {
-            Some(&(longest, _)) if gaps_blocks > end / BLOCK / GAPS_SHARE => wanted.min(longest).max(least),
+        let blocks = match self.longest_gap() {
+            Some(longest) if gaps_blocks > end / BLOCK / GAPS_SHARE => wanted.min(longest).max(least),
             _ => wanted.max(least),
         };
         self.take(blocks)
+    }
+
+    /// The same for extents that share blocks, which waste part of a block in each run. So the file grows unless it has a long gap.
+    pub fn take_long_run(&mut self, least: u32, wanted: u32) -> Result<Range<u64>, StoreError> {
+        let longest = self.longest_gap().filter(|&longest| longest >= least.max(LONG_RUN_BLOCKS_MIN));
+        self.take(longest.map_or(wanted, |longest| wanted.min(longest)))
+    }
+
+    /// The most whole blocks in any gap but the last.
+    fn longest_gap(&self) -> Option<u32> {
+        let end = self.used_end();
+        self.by_blocks.iter().rfind(|&&(_, start)| start != end).map(|&(blocks, _)| blocks)
     }
 
     /// Where the last extent ends.

@@ -155,8 +155,12 @@ impl InteriorPage {
 
     /// Moves a page from memory to the disk, and returns what stands for it there. The pages below it should go first.
     pub fn write_out(&self, access: Access) -> Result<Segment, StoreError> {
-        let Access { shape, storage } = access;
-        let (top, pins) = (self.resident_part(), Pins::default());
+        self.write_as(access, &self.resident_part())
+    }
+
+    /// The same with `top` as the page's nodes. It may be a copy of a page that is on the disk, whose segments have moved.
+    pub fn write_as(&self, access: Access, top: &Root) -> Result<Segment, StoreError> {
+        let (Access { shape, storage }, pins) = (access, Pins::default());
         let mut spill = Spill::default();
         for segment in top.segments(&pins) {
             if let contents @ Contents { tail: Tail::Clean(_), .. } = segment.contents() {
@@ -178,6 +182,8 @@ impl InteriorPage {
         let contents = Contents { image: Some(image), patch: None, tail: Tail::Empty };
         let mut body = SegmentBody::new(0, BaseFacts::default(), contents);
         body.is_page = true;
+        body.is_packed_page =
+            shape.rules.packs_images && !top.segments(&pins).any(|segment| segment.may_hold_packable());
         let label = self.label();
         let stored = Segment::new(body, label.seal, label.prefix, label.prefix_bits);
         self.set_place(PagePlace::Disk(stored.clone()));

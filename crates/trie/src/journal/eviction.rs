@@ -34,7 +34,6 @@ const ARCHIVE_PAGES_PER_SWEEP_MAX: usize = 1024;
 pub struct Eviction {
     /// The most wasteful is last. Some may have changed since they were queued.
     queue: Vec<Candidate>,
-    saves_since_start: u32,
     resident_bytes_max: Option<u64>,
     interior_bytes_max: Option<u64>,
 }
@@ -72,7 +71,6 @@ impl Journal {
     }
 
     pub(super) fn evict(&mut self, shapes: &[Shape]) -> Result<(), StoreError> {
-        self.eviction.saves_since_start = self.eviction.saves_since_start.saturating_add(1);
         if self.sequence.is_multiple_of(ARCHIVE_SWEEP_SAVES) {
             self.sweep_archives(shapes)?;
         }
@@ -127,7 +125,7 @@ impl Journal {
             for tree in root.nodes_unordered(&pins, |_| true).filter(|tree| excess.applies_to(tree)) {
                 // A start does not know how long each node had been idle.
                 let idle_saves = (self.sequence as u32).wrapping_sub(tree.label().saved_in());
-                let waste = waste(tree, idle_saves.min(self.eviction.saves_since_start));
+                let waste = waste(tree, idle_saves.min(self.saves_since_start));
                 all.push((Reverse((waste, all.len())), trie, tree));
             }
         }

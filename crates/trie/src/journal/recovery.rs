@@ -7,6 +7,7 @@ use super::{
     cleaner::Cleaner,
     eviction::Eviction,
     log::Log,
+    recoding::Recoding,
     record::{self, Record},
     superblock::{Recovered, Superblock},
 };
@@ -106,6 +107,8 @@ impl Recovery {
             log,
             cleaner: Cleaner::default(),
             eviction: Eviction::default(),
+            recoding: Recoding::default(),
+            saves_since_start: 0,
             saved: roots.clone(),
             usage,
             sequence: superblock.sequence,

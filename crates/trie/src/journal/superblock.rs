@@ -18,7 +18,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8] = b"troth segments";
 /// The version of the file's format, and of the rule for a trie's shape.
-const FORMAT: u16 = 6;
+const FORMAT: u16 = 7;
+/// The format of a file without packed images, which Troth 0.2.1 can still open.
+const FORMAT_UNPACKED: u16 = 6;
 /// The format of the first release. Later ones have only added kinds of records, so such a file needs no conversion.
 const FORMAT_MIN: u16 = 5;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
@@ -44,10 +46,10 @@ pub struct Recovered {
 
 impl Superblock {
     /// Everything that the superblock points to must be durable already.
-    pub fn commit(&self, file: &File) -> Result<(), StoreError> {
+    pub fn commit(&self, file: &File, may_be_packed: bool) -> Result<(), StoreError> {
         let mut block = vec![0; CHECKSUM_BYTES];
         block.extend_from_slice(MAGIC);
-        wire::put(&mut block, &(FORMAT, self));
+        wire::put(&mut block, &(if may_be_packed { FORMAT } else { FORMAT_UNPACKED }, self));
         assert!(block.len() <= BLOCK_BYTES, "the note has been cut to fit");
         block.resize(BLOCK_BYTES, 0);
         let checksum = xxh3_64(&block[CHECKSUM_BYTES..]);

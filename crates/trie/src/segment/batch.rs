@@ -73,7 +73,7 @@ impl<'a> SegmentBatch<'a> {
         let label = segment.label();
         let contents = segment.contents().with_spilled_tail(self.access)?;
         let loaded = matches!(contents.tail, Tail::Parked).then(|| contents.clone().load(self.access)).transpose()?;
-        let parked_tail = loaded.as_ref().map_or(Ok(None), Loaded::tail)?;
+        let parked_tail = loaded.as_ref().map_or(Ok(None), |loaded| loaded.tail(shape))?;
         let old_tail = contents.tail.resident().or(parked_tail.as_ref());
         let (base_seal, old_run) = old_tail.map_or(Ok((label.seal, &[][..])), TailBytes::parts)?;
         let old = run::read(old_run)?;
@@ -101,7 +101,7 @@ impl<'a> SegmentBatch<'a> {
     fn rebuild(&mut self, segment: &Segment, loaded: &Loaded, changes: &[NetChange]) -> Result<Changed, StoreError> {
         let shape = self.access.shape;
         loaded.contents.image.iter().for_each(|image| self.access.forget_image(image));
-        let tail = loaded.tail()?;
+        let tail = loaded.tail(shape)?;
         let stored = loaded.stored_base()?;
         let patched = loaded.contents.patch.as_ref().map(|patch| patch.apply(shape, &stored)).transpose()?;
         let base = patched.as_ref().unwrap_or(&stored);

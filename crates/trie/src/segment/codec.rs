@@ -41,10 +41,13 @@ enum TailKind {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 enum Role {
-    Segment,
-    Comb { spine: Location, facts: SpineFacts },
-    Page,
+    Segment = 0,
+    Comb { spine: Location, facts: SpineFacts } = 1,
+    Page = 2,
+    PackedPage = 162,
 }
 
 /// The segment's images must have been written.
@@ -67,6 +70,7 @@ pub fn encode(trie: u32, segment: &Segment) -> Vec<u8> {
         tail: tail_kind,
         role: match &segment.spine {
             Some(spine) => Role::Comb { spine: location_of(&spine.image), facts: spine.facts },
+            None if segment.is_packed_page => Role::PackedPage,
             None if segment.is_page => Role::Page,
             None => Role::Segment,
         },
@@ -98,10 +102,11 @@ pub fn decode(bytes: &[u8], own: impl Fn(Pointer) -> Extent) -> Result<(usize, S
     };
     let patch = Some(patch?).filter(|patch| !patch.is_empty()).map(|patch| Patch(patch.into()));
     let filter = filter?;
-    let is_page = matches!(fields.role, Role::Page);
+    let is_page = matches!(fields.role, Role::Page | Role::PackedPage);
     let image = fields.image.map(|location| Image::on_disk(own(Pointer { location, is_list: is_page }), filter));
     let mut body = SegmentBody::new(fields.weight, fields.base, Contents { image, patch, tail });
     body.is_page = is_page;
+    body.is_packed_page = matches!(fields.role, Role::PackedPage);
     if let Role::Comb { spine, facts } = fields.role {
         body.spine = Some(Arc::new(Spine { image: Image::on_disk(own_plain(spine), &[]), facts }));
     }

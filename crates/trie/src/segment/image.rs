@@ -1,4 +1,4 @@
-//! A segment as it is written to disk, compressed, in one extent.
+//! A segment as it is written to disk, in one extent. It is compressed with LZ4, or [packed](crate::columnar) once it is cold.
 //!
 //! ```text
 //! image = bytes(the base's run) tail?
@@ -6,12 +6,14 @@
 
 use super::{TailBytes, filter::Filter};
 use crate::{
-    Storage, StoreError,
+    Shape, Storage, StoreError,
+    columnar::{self, Columnar, Decoded},
     file::{Extent, File, Location},
     lock,
-    run::{Item, Sealed},
+    run::{self, Item, Items, Sealed},
     scratch::Scratch,
     seals::{Gaps, SealBatch},
+    storage::Access,
     unsaved::Charge,
 };
 use std::sync::{Arc, Mutex, OnceLock};
@@ -48,10 +50,12 @@ pub struct Bundle {
 #[derive(Clone)]
 pub struct ImageBytes(pub Arc<Vec<u8>>);
 
-/// An uncompressed image that is being worked on.
+/// An image that is being worked on.
 pub enum LoadedImage {
     Shared(ImageBytes),
     Scratch(Scratch<Vec<u8>>),
+    /// A packed image, with the rows of its base once they have been needed.
+    Columns(Arc<Columnar>, OnceLock<Box<Decoded>>),
 }
 
 impl Image {
@@ -73,7 +77,15 @@ impl Image {
     }
 
     /// The checksum is in the same journal record as the segment's seal, so what this returns is what was sealed.
-    pub fn read(&self, file: &File) -> Result<ImageBytes, StoreError> {
+    pub fn read(&self, access: Access) -> Result<ImageBytes, StoreError> {
+        match self.location().filter(|location| location.is_packed()) {
+            Some(_) => Ok(self.load(&access.storage.file)?.into_bytes(access.shape)?),
+            None => self.read_unpacked(&access.storage.file),
+        }
+    }
+
+    /// The same for an image that is not packed. One that is has been so since it was made.
+    fn read_unpacked(&self, file: &File) -> Result<ImageBytes, StoreError> {
         let location = match &*lock(&self.place) {
             Place::Memory { bytes, .. } => return Ok(bytes.clone()),
             Place::Disk(extent) => extent.location,
@@ -85,7 +97,12 @@ impl Image {
 
     /// The same, for a caller that will not keep the bytes.
     pub fn load(&self, file: &File) -> Result<LoadedImage, StoreError> {
-        let Some(location) = self.location() else { return self.read(file).map(LoadedImage::Shared) };
+        let Some(location) = self.location() else { return self.read_unpacked(file).map(LoadedImage::Shared) };
+        if location.is_packed() {
+            let mut packed = columnar::buffer_for(location.length());
+            file.read_into(location, &mut packed)?;
+            return Ok(columnar::open(packed)?);
+        }
         let mut bytes = Scratch::<Vec<u8>>::default();
         read_into(file, location, &mut bytes).map(|()| LoadedImage::Scratch(bytes))
     }
@@ -109,7 +126,7 @@ impl Image {
     }
 
     fn compress(&self, file: &File) -> Result<Vec<u8>, StoreError> {
-        lz4::block::compress(&self.read(file)?.0, None, true).map_err(StoreError::of_write)
+        lz4::block::compress(&self.read_unpacked(file)?.0, None, true).map_err(StoreError::of_write)
     }
 
     /// Execution and a save may both have written the image. The first copy stays, since the save may point to it.
@@ -151,7 +168,7 @@ impl Bundle {
     }
 
     fn read(&self, file: &File, position: u16) -> Result<ImageBytes, StoreError> {
-        let all = self.bytes.get().cloned().map_or_else(|| self.image.read(file), Ok)?;
+        let all = self.bytes.get().cloned().map_or_else(|| self.image.read_unpacked(file), Ok)?;
         let mut reader = Reader(&self.bytes.get_or_init(|| all).0);
         (0..position).try_for_each(|_| reader.bytes().map(drop))?;
         Ok(ImageBytes(reader.bytes()?.to_vec().into()))
@@ -182,21 +199,49 @@ impl UnhashedImage {
     }
 }
 
-impl LoadedImage {
+impl ImageBytes {
+    /// The run of the base.
     pub fn base(&self) -> Result<&[u8], Malformed> {
-        self.reader().bytes()
+        Reader(&self.0).bytes()
+    }
+}
+
+impl LoadedImage {
+    pub fn of_columns(image: Columnar) -> Self {
+        Self::Columns(image.into(), OnceLock::new())
     }
 
-    pub fn tail(&self) -> Result<TailBytes, Malformed> {
-        let mut reader = self.reader();
+    pub fn columns(&self) -> Option<&Arc<Columnar>> {
+        if let Self::Columns(image, _) = self { Some(image) } else { None }
+    }
+
+    pub fn base(&self) -> Result<Items<'_>, Malformed> {
+        let bytes = match self {
+            Self::Shared(bytes) => &bytes.0[..],
+            Self::Scratch(bytes) => bytes,
+            Self::Columns(image, decoded) => {
+                let new = decoded.get().is_none().then(|| image.decode(image.pages())).transpose()?;
+                return Ok(image.base(decoded.get_or_init(|| new.unwrap_or_default().into())));
+            }
+        };
+        run::read(Reader(bytes).bytes()?)
+    }
+
+    pub fn tail(&self, shape: &Shape) -> Result<TailBytes, Malformed> {
+        let mut reader = match self {
+            Self::Shared(bytes) => Reader(&bytes.0),
+            Self::Scratch(bytes) => Reader(bytes),
+            Self::Columns(image, _) => return image.tail(shape)?.ok_or(Malformed("image: it has no tail")),
+        };
         reader.bytes()?;
         Ok(TailBytes(reader.0.into()))
     }
 
-    fn reader(&self) -> Reader<'_> {
+    pub fn into_bytes(self, shape: &Shape) -> Result<ImageBytes, Malformed> {
         match self {
-            Self::Shared(bytes) => Reader(&bytes.0),
-            Self::Scratch(bytes) => Reader(bytes),
+            Self::Shared(bytes) => Ok(bytes),
+            Self::Scratch(bytes) => Ok(ImageBytes(bytes.to_vec().into())),
+            Self::Columns(image, _) => image.unpack(shape),
         }
     }
 }

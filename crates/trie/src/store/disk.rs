@@ -6,7 +6,7 @@ mod admission;
 use crate::{Store, StoreError};
 #[cfg(target_os = "linux")]
 use rustix::{
-    fs::{Advice, fadvise},
+    fs::{Advice, FallocateFlags, fadvise, fallocate},
     io::{Errno, ReadWriteFlags, preadv2},
 };
 use std::{
@@ -140,5 +140,16 @@ impl Store for DiskStore {
     #[cfg(target_os = "linux")]
     fn evict(&self, offset: u64, length: u64) {
         let _ = fadvise(&self.file, offset, length.try_into().ok(), Advice::DontNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn release(&self, offset: u64, length: u64) {
+        let bytes_after = self.file.metadata().map_or(0, |metadata| metadata.len().saturating_sub(offset));
+        let _ = fallocate(
+            &self.file,
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            offset,
+            length.min(bytes_after),
+        );
     }
 }

@@ -105,9 +105,12 @@ impl Store for MemoryStore {
         if offset + buffer.len() as u64 > disk.size_bytes() {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        for (number, part) in (offset / SECTOR_BYTES as u64..).zip(buffer.chunks_mut(SECTOR_BYTES)) {
+        let skipped = offset as usize % SECTOR_BYTES;
+        let (first, rest) = buffer.split_at_mut(buffer.len().min(SECTOR_BYTES - skipped));
+        let parts = [(skipped, first)].into_iter().chain(rest.chunks_mut(SECTOR_BYTES).map(|part| (0, part)));
+        for (number, (start, part)) in (offset / SECTOR_BYTES as u64..).zip(parts) {
             let sector = disk.visible.get(&number).map_or(&[0; SECTOR_BYTES], Arc::as_ref);
-            part.copy_from_slice(&sector[..part.len()]);
+            part.copy_from_slice(&sector[start..][..part.len()]);
         }
         Ok(())
     }
@@ -125,6 +128,17 @@ impl Store for MemoryStore {
             disk.unsynced.push((number, sector));
         }
         Ok(())
+    }
+
+    fn release(&self, offset: u64, length: u64) {
+        let disk = &mut *lock(&self.0);
+        let zeros = Sector::new([0; _]);
+        for (&number, sector) in
+            disk.visible.range_mut(offset / SECTOR_BYTES as u64..(offset + length) / SECTOR_BYTES as u64)
+        {
+            *sector = zeros.clone();
+            disk.unsynced.push((number, zeros.clone()));
+        }
     }
 
     fn sync(&self) -> io::Result<()> {

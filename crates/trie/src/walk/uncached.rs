@@ -31,7 +31,7 @@ impl Walk<'_> {
         let mut loaded = None;
         let tail = match contents.tail.resident() {
             Some(tail) => Some(tail.clone()),
-            None => loaded.insert(contents.clone().load(self.access)?).tail()?,
+            None => loaded.insert(contents.clone().load(self.access)?).tail(self.shape())?,
         };
         let tail = tail.as_ref().map(|tail| tail.read()).transpose()?;
         match tail {

@@ -92,7 +92,7 @@ fn images_that_are_written_early_and_replaced_before_a_save_do_not_fill_the_disk
 fn blocks_that_write_their_own_images_never_damage_the_save_that_runs_beside_them() {
     for_each_seed(16, |seed| {
         let mut writer = Writer::new(seed);
-        let mut world = World::new(tight(seed));
+        let mut world = World::for_seed(seed, tight(seed));
         for round in 0..12 {
             // A copy in another store, since the state's own roots would keep its images from being overwritten.
             let confirmed =

@@ -34,7 +34,10 @@ fn efforts_do_not_depend_on_how_a_server_stores_its_rows() {
             }
             efforts
         };
-        assert!(efforts(World::new(MemoryBudget::of_cache(1 << 20)), false) == efforts(World::new(tight(seed)), true));
+        assert!(
+            efforts(World::new(MemoryBudget::of_cache(1 << 20)), false)
+                == efforts(World::for_seed(seed, tight(seed)), true)
+        );
     });
 }
 

@@ -18,6 +18,13 @@ pub fn is_paging(seed: u64) -> bool {
     seed % FIRST_HOSTILE_SEED >= PAGING_SEEDS_OFFSET
 }
 
+/// The later half of each of those kinds has worlds whose saves pack segments that are hardly cold.
+pub const PACKING_SEEDS_OFFSET: u64 = PAGING_SEEDS_OFFSET / 2;
+
+pub fn is_packing(seed: u64) -> bool {
+    seed % PAGING_SEEDS_OFFSET >= PACKING_SEEDS_OFFSET
+}
+
 const ID: ColumnId = ColumnId(2);
 const AMOUNT: ColumnId = ColumnId(3);
 

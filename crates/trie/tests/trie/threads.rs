@@ -12,7 +12,7 @@ use troth_trie::MemoryBudget;
 fn saving_does_not_disturb_the_blocks_and_the_readers_that_run_beside_it() {
     // The seeds run one after another, since a thread of the pool must not wait for threads that need the pool.
     for seed in crate::seeds(6) {
-        let mut saver = World::new(tight(seed));
+        let mut saver = World::for_seed(seed, tight(seed));
         let sharing = || World { storage: saver.storage.clone(), ..World::new(MemoryBudget::of_cache(0)) };
         let mut executor = sharing();
         let reader = sharing();

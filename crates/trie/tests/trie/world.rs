@@ -18,6 +18,8 @@ pub struct World {
     pub storage: Arc<Storage>,
     pub journal: Journal,
     pub state: State,
+    /// Whether its saves pack segments that are hardly cold. The store's metadata records it.
+    pub is_packing: bool,
 }
 
 /// One version of all the tries.
@@ -27,6 +29,8 @@ pub struct State {
     pub roots: Vec<Root>,
     pub rows: Vec<Rows>,
 }
+
+const METADATA: [&[u8]; 2] = [b"metadata", b"metadata of a world that packs"];
 
 /// With this budget, a world parks nearly every tail and patch at each save.
 pub const TIGHT: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 900_000, lent_bytes: 0 };
@@ -45,22 +49,29 @@ pub fn tight(seed: u64) -> MemoryBudget {
 impl World {
     /// The tries are empty, and saved.
     pub fn new(budget: MemoryBudget) -> Self {
+        Self::for_seed(0, budget)
+    }
+
+    /// The same, and it packs if the seed is of that kind.
+    pub fn for_seed(seed: u64, budget: MemoryBudget) -> Self {
+        let is_packing = model::is_packing(seed);
         let shapes = model::shapes();
         let store = Arc::new(MemoryStore::default());
         let storage = Storage::new(store.clone(), budget);
-        let journal = Journal::create(storage.clone(), b"metadata".to_vec()).unwrap();
+        let journal = Journal::create(storage.clone(), METADATA[usize::from(is_packing)].to_vec()).unwrap();
         let state =
             State { height: 0, roots: vec![Root::default(); shapes.len()], rows: vec![Rows::new(); shapes.len()] };
-        let mut world = Self { shapes, store, budget, storage, journal, state };
+        let mut world = Self { shapes, store, budget, storage, journal, state, is_packing };
         world.save().unwrap();
         world
     }
 
     pub fn with_random_budget(writer: &mut Writer) -> Self {
         if model::is_paging(writer.seed) {
-            return Self::new(tight(writer.seed));
+            return Self::for_seed(writer.seed, tight(writer.seed));
         }
-        Self::new(
+        Self::for_seed(
+            writer.seed,
             *[MemoryBudget::of_cache(0), MemoryBudget::of_cache(1 << 20), TIGHT].choose(&mut writer.random).unwrap(),
         )
     }
@@ -69,14 +80,16 @@ impl World {
     pub fn recover(store: Arc<MemoryStore>, budget: MemoryBudget, candidates: &[&State]) -> Result<Self, StoreError> {
         let shapes = model::shapes();
         let recovery = Recovery::begin(store.clone(), budget)?;
-        assert_eq!(recovery.metadata()?, b"metadata");
+        let metadata = recovery.metadata()?;
+        assert!(METADATA.contains(&&metadata[..]));
+        let is_packing = metadata == METADATA[1];
         let height = u64::from_le_bytes(recovery.note().try_into().unwrap());
         let storage = recovery.storage();
         let (journal, roots) = recovery.finish(&shapes)?;
         let expected = candidates.iter().find(|state| state.height == height).expect("a recovery found another height");
         assert!(roots.iter().map(Root::seal).eq(expected.roots.iter().map(Root::seal)), "a recovery found other roots");
         let state = State { height, roots, rows: expected.rows.clone() };
-        Ok(Self { shapes, store, budget, storage, journal, state })
+        Ok(Self { shapes, store, budget, storage, journal, state, is_packing })
     }
 
     pub fn restart(self) -> Self {
@@ -95,6 +108,9 @@ impl World {
         self.journal.limit_resident_bytes(resident_bytes_max);
         if [PAGING, PAGING_CACHED].iter().any(|paging| paging.server_bytes == self.budget.server_bytes) {
             self.journal.limit_interior_bytes([0, 15_000, 40_000][state.height as usize % 3]);
+        }
+        if self.is_packing {
+            self.journal.pack_after(state.height as u32 % 3);
         }
         self.journal.save(&self.shapes, &state.roots, &state.height.to_le_bytes())?;
         assert!(self.journal.usage().resident_bytes <= resident_bytes_max);

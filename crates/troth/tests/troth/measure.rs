@@ -72,7 +72,9 @@ fn a_load_with_its_history_has_a_past_that_adds_up_and_can_be_written_to() {
     let queries = counts.map(|(table, count)| format!("SELECT COUNT(*) FROM {table} HAVING COUNT(*) = {count};"));
     fs::write(format!("{dir}/queries.sql"), queries.concat()).unwrap();
     let load = report(&format!("measure --rows 100000 --seed 1 --ids random --history --load-into {dir}/db"));
-    assert!(load["history"] == true && load["load"]["disk_bytes_per_row"].as_f64() > Some(400.0), "{load}");
+    // Without its history a row takes under 200 bytes, and without packed images over 500.
+    let disk_bytes_per_row = load["load"]["disk_bytes_per_row"].as_f64().unwrap();
+    assert!(load["history"] == true && (300.0..360.0).contains(&disk_bytes_per_row), "{load}");
 
     let no_laps = "--warm-up 0 --paced 0 --flat-out 0 --saves 0 --questions 0";
     let asked = report(&format!("measure --from {dir}/db {no_laps} --sql {dir}/queries.sql"));

@@ -413,7 +413,8 @@ fn too_many_damaged_segments_take_one_state_sync() {
     site.kill([0]);
     let state = site.path("net/server-0/data/state");
     // A save may have put a frame of the journal between the images, and damage to that would skip the repair.
-    let outside_the_journal = Vec::from_iter((100..1000).filter(|&block| {
+    let file_blocks = fs::metadata(state.join(DiskStore::FILE_NAME)).unwrap().len() / BLOCK_BYTES;
+    let outside_the_journal = Vec::from_iter((100..file_blocks.min(1000)).filter(|&block| {
         flip(&state, block);
         let opens = Repair::open(Arc::new(DiskStore::open(&state).unwrap()), MemoryBudget::of_cache(0)).is_ok();
         flip(&state, block);

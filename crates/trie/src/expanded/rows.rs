@@ -1,0 +1,204 @@
+//! The rows of a part: either all in one list, or in a packed image whose pages are decoded as readers reach them.
+
+use super::NodeRef;
+use crate::{
+    columnar::Columnar,
+    prefetch,
+    run::{self, Item},
+};
+use std::{
+    ops::Range,
+    slice,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+use troth_model::{Malformed, proof::ProofWriter};
+
+pub enum Rows {
+    Listed(RowList),
+    Packed(Box<PackedRows>),
+}
+
+pub struct RowList {
+    /// One more entry follows the last row, to say where that ends.
+    rows: Box<[Row]>,
+    /// Padding follows the last row.
+    bytes: Box<[u8]>,
+}
+
+pub struct Row {
+    start: u32,
+    pub fork: u16,
+    /// How many branches have this row as their leftmost. In pre-order they come just before it.
+    pub branches: u16,
+}
+
+pub struct PackedRows {
+    image: Arc<Columnar>,
+    pages: Box<[Page]>,
+    /// The number of each row's page.
+    page_of_row: Box<[u16]>,
+    decoded_bytes: AtomicUsize,
+}
+
+struct Page {
+    rows: Range<u16>,
+    /// How many branches above the page have its first row as their leftmost.
+    branches: u16,
+    list: OnceLock<RowList>,
+}
+
+/// Neighbouring rows, and the entry after them.
+#[derive(Clone, Copy)]
+pub struct RowSpan<'a> {
+    pub entries: &'a [Row],
+    bytes: &'a [u8],
+}
+
+impl Rows {
+    pub fn packed(image: Arc<Columnar>) -> Self {
+        let mut branches = vec![0; image.pages().len()];
+        count_branches(
+            &Vec::from_iter(image.pages().iter().map(|page| page.fork)),
+            |&fork| fork,
+            |page| branches[page] += 1,
+        );
+        let (mut pages, mut page_of_row) = (Vec::with_capacity(branches.len()), Vec::new());
+        for (number, (page, branches)) in (0..).zip(image.pages().iter().zip(branches)) {
+            pages.push(Page { rows: page.rows.start as u16..page.rows.end as u16, branches, list: OnceLock::new() });
+            page_of_row.resize(page.rows.end, number);
+        }
+        let (pages, page_of_row) = (pages.into(), page_of_row.into());
+        Self::Packed(Box::new(PackedRows { image, pages, page_of_row, decoded_bytes: 0.into() }))
+    }
+
+    /// The rows below a node. Of packed rows it returns `None` unless they are all in one page, which has been decoded.
+    #[inline(always)]
+    pub fn below(&self, node: NodeRef) -> Option<RowSpan<'_>> {
+        let rows = node.rows();
+        let (list, first) = match self {
+            Self::Listed(list) => (list, 0),
+            Self::Packed(packed) => {
+                let page = &packed.pages[packed.page_of(node)];
+                (page.list.get()?, page.rows.start)
+            }
+        };
+        let entries = list.rows.get(usize::from(rows.start - first)..=usize::from(rows.end - first))?;
+        Some(RowSpan { entries, bytes: &list.bytes })
+    }
+
+    /// Decodes the rows of a closed page, unless they are at hand. Returns the memory that this has added.
+    #[inline]
+    pub fn decode(&self, page: NodeRef) -> Result<usize, Malformed> {
+        let Self::Packed(packed) = self else { return Ok(0) };
+        packed.list(packed.page_of(page)).map(|(_, added_bytes)| added_bytes)
+    }
+
+    /// The only row that could have `key`, and the memory that finding it has added.
+    pub fn candidate(&self, key: &[u8]) -> Result<(&[u8], usize), Malformed> {
+        let (list, added_bytes) = match self {
+            Self::Listed(list) => (list, 0),
+            Self::Packed(packed) => {
+                packed.list(run::descend(packed.image.pages().iter().map(|page| page.fork), key))?
+            }
+        };
+        let position = run::descend(list.rows.windows(2).map(|row| row[0].fork), key);
+        Ok((RowSpan { entries: &list.rows[position..][..2], bytes: &list.bytes }.bytes(), added_bytes))
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        match self {
+            Self::Listed(list) => prefetch::range(list.rows.as_ptr().cast(), size_of_val(&*list.rows)),
+            Self::Packed(packed) => prefetch::range(std::ptr::from_ref(&**packed).cast(), size_of::<PackedRows>()),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            Self::Listed(list) => list.memory_bytes(),
+            Self::Packed(packed) => {
+                let tables_bytes =
+                    size_of::<PackedRows>() + size_of_val(&*packed.pages) + size_of_val(&*packed.page_of_row);
+                tables_bytes + packed.image.memory_bytes() + packed.decoded_bytes.load(Relaxed)
+            }
+        }
+    }
+}
+
+impl PackedRows {
+    /// The page of the first row below a node.
+    #[inline(always)]
+    fn page_of(&self, node: NodeRef) -> usize {
+        self.page_of_row[usize::from(node.rows().start)].into()
+    }
+
+    /// A page's rows, and their memory if this call has decoded them.
+    fn list(&self, number: usize) -> Result<(&RowList, usize), Malformed> {
+        let page = &self.pages[number];
+        if let Some(list) = page.list.get() {
+            return Ok((list, 0));
+        }
+        let mut list = RowList::new(&self.image.decode(slice::from_ref(&self.image.pages()[number]))?.items());
+        list.rows[0].branches += page.branches;
+        let mut added_bytes = 0;
+        let list = page.list.get_or_init(|| {
+            added_bytes = list.memory_bytes();
+            list
+        });
+        self.decoded_bytes.fetch_add(added_bytes, Relaxed);
+        Ok((list, added_bytes))
+    }
+}
+
+impl RowList {
+    pub fn new(items: &[Item]) -> Self {
+        const PADDING: [u8; ProofWriter::PADDED_ROW_BYTES] = [0; _];
+        let mut bytes = Vec::with_capacity(items.iter().map(|item| item.row.len()).sum::<usize>() + PADDING.len());
+        let mut rows = Vec::with_capacity(items.len() + 1);
+        for item in items {
+            rows.push(Row { start: bytes.len() as u32, fork: item.fork, branches: 0 });
+            bytes.extend_from_slice(item.row);
+        }
+        rows.push(Row { start: bytes.len() as u32, fork: 0, branches: 0 });
+        bytes.extend_from_slice(&PADDING);
+        count_branches(items, |item| item.fork, |row| rows[row].branches += 1);
+        Self { rows: rows.into(), bytes: bytes.into() }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        size_of_val(&*self.rows) + self.bytes.len()
+    }
+}
+
+impl<'a> RowSpan<'a> {
+    /// The bytes of all the rows.
+    #[inline(always)]
+    pub fn bytes(self) -> &'a [u8] {
+        &self.bytes[self.entries[0].start as usize..self.entries[self.entries.len() - 1].start as usize]
+    }
+
+    /// Each row with its entry.
+    #[inline(always)]
+    pub fn rows(self) -> impl ExactSizeIterator<Item = (&'a Row, super::PaddedRow<'a>)> {
+        self.entries.windows(2).map(move |row| {
+            let length = (row[1].start - row[0].start) as usize;
+            (&row[0], super::PaddedRow { padded: &self.bytes[row[0].start as usize..], length })
+        })
+    }
+}
+
+/// Calls `count` for each branch above `leaves`, with the position of its leftmost leaf.
+fn count_branches<T>(leaves: &[T], fork_of: impl Fn(&T) -> u16, mut count: impl FnMut(usize)) {
+    // Each fork is a branch, whose leftmost leaf is the nearest earlier one with a lesser fork.
+    let mut lesser = smallvec::SmallVec::<[usize; 32]>::new();
+    for (position, leaf) in leaves.iter().enumerate().skip(1) {
+        while lesser.last().is_some_and(|&earlier| fork_of(&leaves[earlier]) > fork_of(leaf)) {
+            lesser.pop();
+        }
+        count(lesser.last().copied().unwrap_or(0));
+        lesser.push(position);
+    }
+}
