@@ -46,6 +46,38 @@ pub struct LogEnd {
     next_record: u64,
 }
 
+/// Reads a saved log, the newest frame first.
+pub struct LogReader<'a> {
+    file: &'a File,
+    next: Option<Location>,
+    frames_left: u32,
+    /// It has the frames that have been read.
+    pub log: Log,
+}
+
+impl<'a> LogReader<'a> {
+    pub fn new(file: &'a File, end: LogEnd) -> Self {
+        let log = Log { next_record: end.next_record, ..Log::default() };
+        Self { file, next: end.newest_frame, frames_left: end.frames, log }
+    }
+
+    /// The records of the next frame, or `None` after the oldest.
+    pub fn next_frame(&mut self) -> Result<Option<Vec<u8>>, StoreError> {
+        let Some(frames_left) = self.frames_left.checked_sub(1) else { return Ok(None) };
+        let location = self.next.ok_or_else(|| StoreError::Damaged("its journal lacks a frame".into()))?;
+        let mut bytes = self.file.read(location)?;
+        self.file.evict(location);
+        let mut reader = Reader(&bytes);
+        let (next, record_limit) = reader.get("frame")?;
+        (self.next, self.frames_left) = (next, frames_left);
+        next.into_iter().for_each(|next| self.file.prefetch(next));
+        self.log.frames_bytes += location.padded_bytes();
+        self.log.frames.push_front(Frame { extent: self.file.adopt(location), record_limit });
+        bytes.drain(..bytes.len() - reader.0.len());
+        Ok(Some(bytes))
+    }
+}
+
 impl Log {
     /// Writes a segment's images if they are new, and a record that describes the whole segment.
     pub fn put(&mut self, file: &File, trie: u32, segment: &Segment) -> Result<(), StoreError> {
@@ -118,31 +150,6 @@ impl Log {
 
     pub fn locations(&self) -> impl Iterator<Item = Location> {
         self.frames.iter().map(|frame| frame.extent.location)
-    }
-
-    /// Reads a saved log, and hands `visit` the records of each frame, the newest frame first.
-    pub fn read(
-        file: &File,
-        end: LogEnd,
-        mut visit: impl FnMut(&[u8]) -> Result<(), StoreError>,
-    ) -> Result<Self, StoreError> {
-        let mut log = Self { next_record: end.next_record, ..Self::default() };
-        let mut next = end.newest_frame;
-        for _ in 0..end.frames {
-            let location = next.ok_or_else(|| StoreError::Damaged("its journal lacks a frame".into()))?;
-            let bytes = file.read(location)?;
-            file.evict(location);
-            let mut reader = Reader(&bytes);
-            let record_limit;
-            (next, record_limit) = reader.get("frame")?;
-            if let Some(next) = next {
-                file.prefetch(next);
-            }
-            visit(reader.0)?;
-            log.frames_bytes += location.padded_bytes();
-            log.frames.push_front(Frame { extent: file.adopt(location), record_limit });
-        }
-        Ok(log)
     }
 
     fn push(&mut self, file: &File, write: impl FnOnce(&mut Vec<u8>)) -> Result<(), StoreError> {

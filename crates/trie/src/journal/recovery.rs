@@ -6,7 +6,7 @@ use super::{
     Journal, SAVED, Usage,
     cleaner::Cleaner,
     eviction::Eviction,
-    log::Log,
+    log::LogReader,
     recoding::Recoding,
     record::{self, Record},
     superblock::{Recovered, Superblock},
@@ -25,6 +25,9 @@ use rayon::prelude::*;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use troth_model::Malformed;
 
+/// So much of the log is read while the batch before it is replayed.
+const BATCH_BYTES: usize = 4 << 20;
+
 /// A store that is being opened. The caller needs its metadata to know the shapes of its tries. It writes nothing.
 pub struct Recovery {
     storage: Arc<Storage>,
@@ -40,7 +43,7 @@ struct Later {
 }
 
 /// A record that nothing removes: its number, its body and the rows that were appended to it.
-type Live<'a> = (u64, &'a [u8], Vec<Arc<[u8]>>);
+type Live = (u64, Box<[u8]>, Vec<Arc<[u8]>>);
 
 impl Recovery {
     /// Fails at once if the saved tries would not fit in `budget`.
@@ -72,14 +75,16 @@ impl Recovery {
     pub fn finish(self, shapes: &[Shape]) -> Result<(Journal, Vec<Root>), StoreError> {
         let Self { storage, superblock, recovered } = self;
         let mut tries = vec![Vec::new(); shapes.len()];
-        let mut later = Later::default();
-        let log = Log::read(&storage.file, superblock.log, |frame| {
-            let replayed = later.live_in(frame)?.into_par_iter().map(|live| replay(&storage, shapes, live));
-            for (trie, segment) in replayed.collect::<Result<Vec<_>, _>>()? {
-                tries[trie].push(segment);
-            }
-            Ok(())
-        })?;
+        let (mut later, mut reader) = (Later::default(), LogReader::new(&storage.file, superblock.log));
+        let mut batch = later.next_batch(&mut reader)?;
+        while !batch.is_empty() {
+            let replay_batch =
+                || batch.into_par_iter().map(|live| replay(&storage, shapes, live)).collect::<Result<Vec<_>, _>>();
+            let (next, replayed) = rayon::join(|| later.next_batch(&mut reader), replay_batch);
+            replayed?.into_iter().for_each(|(trie, segment)| tries[trie].push(segment));
+            batch = next?;
+        }
+        let log = reader.log;
 
         let mut usage = Usage::default();
         let own = log.locations().chain([superblock.metadata]).chain(superblock.rest_of_note);
@@ -88,7 +93,6 @@ impl Recovery {
             usage.add(segment);
             used.extend(segment.pointers());
         }
-        storage.file.free_all_but(used)?;
 
         let roots = shapes.par_iter().zip(tries).map(|(shape, mut segments)| {
             segments.par_sort_unstable_by(|one, other| one.label().position().cmp(&other.label().position()));
@@ -97,7 +101,11 @@ impl Recovery {
             root.nodes(&Pins::default()).for_each(|tree| tree.label().set_mark(SAVED));
             Ok(root)
         });
-        let roots = roots.collect::<Result<Vec<_>, Malformed>>()?;
+        // The one mostly waits for the disk, and the other hashes.
+        let (freed, roots) =
+            rayon::join(|| storage.file.free_all_but(used), || roots.collect::<Result<Vec<_>, Malformed>>());
+        freed?;
+        let roots = roots?;
         *lock(&storage.recovered) = Some(recovered);
         let journal = Journal {
             metadata: storage.file.adopt(superblock.metadata),
@@ -119,8 +127,19 @@ impl Recovery {
 }
 
 impl Later {
-    fn live_in<'a>(&mut self, frame: &'a [u8]) -> Result<Vec<Live<'a>>, Malformed> {
-        let mut live = Vec::new();
+    /// The live records of the next few frames. It returns none only at the log's end.
+    fn next_batch(&mut self, reader: &mut LogReader) -> Result<Vec<Live>, StoreError> {
+        let (mut live, mut read_bytes) = (Vec::new(), 0);
+        while (live.is_empty() || read_bytes < BATCH_BYTES)
+            && let Some(frame) = reader.next_frame()?
+        {
+            read_bytes += frame.len();
+            self.add_live(&frame, &mut live)?;
+        }
+        Ok(live)
+    }
+
+    fn add_live(&mut self, frame: &[u8], live: &mut Vec<Live>) -> Result<(), Malformed> {
         for (number, record) in record::read_all(frame)?.into_iter().rev() {
             match record {
                 Record::Remove => {
@@ -129,15 +148,17 @@ impl Later {
                 Record::Append(_) if self.removed.contains(&number) => {}
                 Record::Append(row) => self.appended.entry(number).or_default().push(row.into()),
                 Record::Put(_) if self.removed.remove(&number) => {}
-                Record::Put(body) => live.push((number, body, self.appended.remove(&number).unwrap_or_default())),
+                Record::Put(body) => {
+                    live.push((number, body.into(), self.appended.remove(&number).unwrap_or_default()))
+                }
             }
         }
-        Ok(live)
+        Ok(())
     }
 }
 
 fn replay(storage: &Storage, shapes: &[Shape], (number, body, appended): Live) -> Result<(usize, Segment), StoreError> {
-    let (trie, mut segment) = codec::decode(body, |pointer| storage.file.adopt_pointer(pointer))?;
+    let (trie, mut segment) = codec::decode(&body, |pointer| storage.file.adopt_pointer(pointer))?;
     let shape = shapes.get(trie).ok_or(Malformed("journal: a segment belongs to no trie"))?;
     if !appended.is_empty() {
         let insert = |row: Arc<[u8]>| Ok(NetChange::first((shape.key_of(&row)?, Some(row))));
