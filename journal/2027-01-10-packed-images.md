@@ -91,3 +91,21 @@ A shared dictionary would also keep pieces of a row's text after the row was era
 - Unpacking first built the image as a write does, by merging the stored seals. The fuzzer found within a second that the same bytes could then unpack once and fail once:
   merging a truncated summary reads whatever follows it in the batch's memory. Unpacking now only copies stored seals, which is also less work. The next 7.4M runs found nothing.
 - A run of `troth chaos` during a migration reported two rejections as unlawful. The network had the solvency rule, which that checker does not model, and the rows show that both broke it.
+
+## An independent review
+
+**What broke.**
+
+- A state sync and a backup merged their chunks as blocks do, and so wrote LZ4. The copy of a packed store was then about twice its size, which is all the room that the manual tells an operator to keep for it.
+  Each merge of a snapshot now packs what it has made. Packing in the save would have been simpler, but a save must not use the pool's threads, and an update of a backup saves only once.
+- The warning about that room took the file's length, which includes its holes.
+- A write that found the disk full kept its blocks. That used to end the process. Recoding goes on, so they were lost until the next start, and zeroing would have missed what they held.
+
+**What held.**
+
+- Old versions, blocks and zeroing beside saves that recode all that they can. Afterwards the running store and a new start agree on every free byte.
+- A refusal of each write of a recoding in turn, with pages within pages.
+- Rows of up to 128 columns, with NULLs, the extremes of integers and versions, zeros within bytes, and texts of 20,000 bytes.
+- Four servers of Troth 0.2.1 with 150,000 rows were upgraded, one went back, and the members voted. Six clients of `troth chaos` then ran for 330 s, beside a kill about every 10 s and one wiped disk.
+  All five promises held, over 2,894 commits and 8,873 answers. The stores that had been left running shrank from 28 MB to 16, the fetched one took 16, and an old backup was updated across the vote.
+- No charge reads an image's form. Prices and routes use only a segment's weight and the length and pages of its unpacked base.

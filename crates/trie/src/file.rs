@@ -79,8 +79,9 @@ impl File {
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
         let place = lock(&self.free).take(length.div_ceil(BLOCK_BYTES as u32))?;
         let location = Location { first_block: block_at(place.start), length, checksum };
-        self.store.write(location.offset(), &bytes).map_err(StoreError::of_write)?;
-        Ok(self.adopt(location))
+        // Recoding goes on after a full disk, so the blocks must not be lost.
+        let written = self.store.write(location.offset(), &bytes).map_err(StoreError::of_write);
+        written.inspect_err(|_| lock(&self.free).give_back(place)).map(|()| self.adopt(location))
     }
 
     /// Writes many small extents side by side, so that the disk gets a few long writes. Each is still freed by itself.
@@ -116,10 +117,11 @@ impl File {
         self.reuse_discarded(LISTS_FREED_PER_EARLY_WRITE);
         let mut extent = self.write(bytes)?;
         extent.is_kept = false;
-        if self.early_bytes.fetch_add(extent.location.padded_bytes(), Relaxed) > unsynced_bytes_max {
-            self.sync()?;
-        }
-        Ok(extent)
+        self.count_early(extent.location.padded_bytes(), unsynced_bytes_max).map(|()| extent)
+    }
+
+    fn count_early(&self, bytes: u64, unsynced_bytes_max: u64) -> Result<(), StoreError> {
+        if self.early_bytes.fetch_add(bytes, Relaxed) > unsynced_bytes_max { self.sync() } else { Ok(()) }
     }
 
     /// Writes a list early. It becomes an owner of each extent in `owned`, which must have another until this returns.

@@ -209,6 +209,12 @@ impl Storage {
         self.file.write_list(owned, body, self.budget.unsaved_bytes())
     }
 
+    /// The same for packed images, which share blocks.
+    pub(crate) fn write_packed(&self, images: &[&[u8]]) -> Result<Vec<Extent>, StoreError> {
+        self.prepare_to_write()?;
+        self.file.write_packed(images, self.budget.unsaved_bytes())
+    }
+
     /// Must come before any write to a store that was recovered, since that may reuse the blocks of an older save.
     pub(crate) fn prepare_to_write(&self) -> Result<(), StoreError> {
         let mut recovered = lock(&self.recovered);

@@ -87,9 +87,13 @@ impl Changes {
                 }
             }
         }
-        for ((mut trie, changes), root) in [(live, self.live), (history, self.history)].into_iter().zip(roots) {
+        let tries = [(live, self.live), (history, self.history)];
+        for (((mut trie, changes), root), shape) in tries.into_iter().zip(roots).zip(shapes) {
             changes.into_iter().for_each(|(key, row)| trie.set(key, row));
-            *root = trie.finish()?.0;
+            let new = trie.finish()?.0;
+            // Operators keep room for a copy by the size of the original, which is packed.
+            new.pack_since(root, shape, storage)?;
+            *root = new;
         }
         Ok(())
     }

@@ -1,9 +1,9 @@
 //! Writing extents that begin and end within blocks, and giving the space that this saves back to the file system.
 //!
 //! Such extents are written together, into whole free blocks. Each is freed by itself, and a block that two of them share
-//! is used again once both have gone. So no write ever touches a block that a save relies on.
+//! is used again once both have gone. So only [zeroing](super::zeroing) writes to a block that a save relies on.
 
-use super::{BLOCK_BYTES, Extent, File, Location, space::whole_blocks};
+use super::{BLOCK_BYTES, Extent, File, LISTS_FREED_PER_EARLY_WRITE, Location, space::whole_blocks};
 use crate::{StoreError, lock};
 
 /// A run wastes half a block at its end.
@@ -16,11 +16,12 @@ const RELEASES_PER_STEP: usize = 128;
 const GAPS_PER_STEP: usize = 16 << 10;
 
 impl File {
-    /// Writes packed images, none of which is empty. No save may point to one until it is [kept](Self::keep).
-    pub fn write_packed(&self, mut parts: &[&[u8]]) -> Result<Vec<Extent>, StoreError> {
+    /// Writes packed images [early](Self::write_early). None of them is empty.
+    pub fn write_packed(&self, mut parts: &[&[u8]], unsynced_bytes_max: u64) -> Result<Vec<Extent>, StoreError> {
         let blocks = |bytes: usize| bytes.div_ceil(BLOCK_BYTES) as u32;
         let mut extents = Vec::with_capacity(parts.len());
         while let Some(first) = parts.first() {
+            self.reuse_discarded(LISTS_FREED_PER_EARLY_WRITE);
             let wanted = fitting(parts, RUN_BYTES_MAX).iter().map(|part| part.len()).sum();
             let run = lock(&self.free).take_long_run(blocks(first.len()), blocks(wanted))?;
             let (these, rest) = parts.split_at(fitting(parts, (run.end - run.start) as usize).len());
@@ -36,6 +37,7 @@ impl File {
             }
             lock(&self.free).give_back(end..run.end);
             written?;
+            self.count_early(bytes.len() as u64, unsynced_bytes_max)?;
             parts = rest;
         }
         Ok(extents)

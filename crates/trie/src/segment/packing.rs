@@ -44,8 +44,7 @@ impl Packed {
     /// Writes the images, and returns the contents to which each segment may then be relocated. Like any that is written
     /// early, an image is freed at once if it is dropped before a save has pointed to it.
     pub fn write_all(storage: &Storage, all: Vec<Self>) -> Result<Vec<(Segment, Contents)>, StoreError> {
-        storage.prepare_to_write()?;
-        let extents = storage.file.write_packed(&Vec::from_iter(all.iter().map(|packed| &packed.bytes[..])))?;
+        let extents = storage.write_packed(&Vec::from_iter(all.iter().map(|packed| &packed.bytes[..])))?;
         let written = all.into_iter().zip(extents).map(|(Self { segment, filter, tail, .. }, extent)| {
             (segment, Contents { image: Some(Image::on_disk(extent, &filter)), patch: None, tail })
         });

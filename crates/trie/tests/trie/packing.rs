@@ -1,12 +1,22 @@
 //! Turning a file of the older format into packed images. The other tests have seeds whose worlds pack at every save.
 
 use crate::{
-    model,
-    world::{PAGING, World},
+    model::{self, Writer},
+    world::{PAGING, World, tight},
 };
-use std::{io, os::unix::fs::MetadataExt, sync::Arc};
-use troth_model::{Cell, Rules};
-use troth_trie::{Bulk, DiskStore, Fault, MemoryBudget, MemoryStore, Recovery, Store, StoreError};
+use rand::prelude::*;
+use std::{
+    io,
+    os::unix::fs::MetadataExt,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
+    thread,
+};
+use troth_model::{Cell, Column, Era, Rules, Table, Type, row};
+use troth_trie::{Bulk, DiskStore, Fault, MemoryBudget, MemoryStore, Recovery, Storage, Store, StoreError};
 
 const AMPLE: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: u64::MAX, lent_bytes: 0 };
 
@@ -189,17 +199,147 @@ fn zeroing_erases_a_dead_image_from_the_blocks_that_it_shares_with_live_ones() {
     world.read_all(&world.state).unwrap();
 }
 
+/// Each write in turn finds the disk full after it has been made, and the next has room again.
+#[test]
+fn recoding_that_is_given_up_half_way_loses_no_row_and_no_space() {
+    let old = old_world(PAGING, 10_000);
+    let mut saves_despite_refusal = 0;
+    for refused in 0.. {
+        let store = Arc::new(Watched { refused, ..Watched::new(old.store.after_power_loss(0), usize::MAX) });
+        let (shapes, note) = (model::shapes(), old.state.height.to_le_bytes());
+        let recovery = Recovery::begin(store.clone(), PAGING).unwrap();
+        let storage = recovery.storage();
+        let (mut journal, roots) = recovery.finish(&shapes).unwrap();
+        journal.pack_after(0);
+        let is_saved = (0..3).all(|_| journal.save(&shapes, &roots, &note).is_ok());
+        let was_refused = *store.refusals.lock().unwrap() > 0;
+        if !was_refused {
+            break;
+        }
+        if is_saved {
+            saves_despite_refusal += 1;
+            assert_knows_all_free_space(&storage, &store.inner, &old);
+        }
+        let world = upgraded(&old, store.inner.after_power_loss(refused as u64));
+        world.read_all(&world.state).unwrap();
+    }
+    assert!(saves_despite_refusal > 8, "{saves_despite_refusal}");
+}
+
+/// Zeroing what the running storage takes to be free must spare every row, and leave nothing for a new start to zero.
+fn assert_knows_all_free_space(storage: &Storage, store: &MemoryStore, saved: &World) {
+    assert_eq!(storage.zero_free_space(0, u64::MAX), Ok(None));
+    let restarted = upgraded(saved, store.after_power_loss(0));
+    restarted.read_all(&restarted.state).unwrap();
+    let file = file_of(&restarted.store);
+    assert_eq!(restarted.storage.zero_free_space(0, u64::MAX), Ok(None));
+    assert!(file == file_of(&restarted.store), "some free space was taken to be in use");
+}
+
+/// The reader keeps each version for many saves, which meanwhile replace its images and pages, and zero what they free.
+#[test]
+fn recoding_spares_what_old_versions_and_running_blocks_need_and_frees_the_rest() {
+    for seed in crate::seeds(6).into_iter().filter(|&seed| model::is_packing(seed)) {
+        let mut saver = World::for_seed(seed, tight(seed));
+        let sharing = || World { storage: saver.storage.clone(), ..World::new(AMPLE) };
+        let (mut executor, reader) = (sharing(), sharing());
+        let (to_saver, to_save) = mpsc::sync_channel(2);
+        let (to_reader, to_read) = mpsc::sync_channel(6);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                for state in to_save {
+                    (0..3).for_each(|_| saver.save_state(&state).unwrap());
+                    saver.storage.zero_free_space(0, u64::MAX).unwrap();
+                }
+            });
+            scope.spawn(|| to_read.into_iter().for_each(|state| reader.read_all(&state).unwrap()));
+            let mut writer = Writer::new(seed);
+            for _ in 0..30 {
+                executor.random_block(&mut writer);
+                to_saver.send(executor.state.clone()).unwrap();
+                let _ = to_reader.try_send(executor.state.clone());
+            }
+            drop((to_saver, to_reader));
+        });
+        saver.state = executor.state;
+        (0..4).for_each(|_| saver.save().unwrap());
+        // The cache may keep an old page, and so the images that it points to.
+        if saver.budget.cache_bytes == 0 {
+            assert_knows_all_free_space(&saver.storage, &saver.store, &saver);
+        }
+        saver.read_all(&saver.state).unwrap();
+    }
+}
+
+#[test]
+fn rows_of_any_width_with_any_values_come_back_from_their_columns() {
+    const EXTREMES: [i64; 7] = [i64::MIN, i64::MIN + 1, -1, 0, 1 << 32, i64::MAX - 1, i64::MAX];
+    for seed in 0..24 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut world = World::new(MemoryBudget::of_cache(seed % 2 * (1 << 20)));
+        let shape = &mut world.shapes[0];
+        let first = shape.table.columns.len();
+        let added = [1, 6, 60, Table::COLUMNS_MAX - 3][seed as usize / 2 % 4];
+        for number in 0..added {
+            let kind = if random.random_bool(0.3) { Type::Bytes } else { Type::Integer };
+            shape.table.add_column(Column::optional(&format!("c{number}"), kind));
+        }
+        let styles = Vec::from_iter((0..added).map(|_| (random.random_range(0..6), random.random_range(0..=4))));
+        let noise = Vec::from_iter((0..40_000).map(|_| random.random::<u8>()));
+        let text = "né ünï 文字 ".repeat(3000).into_bytes();
+        for id in 0..600 {
+            let since = [0, id << 16, i64::MAX - 600 + id][seed as usize / 8];
+            let mut cells = vec![Cell::Int(since), Cell::Null, Cell::Int(id), Cell::Null, Cell::Bytes(b"")];
+            for (column, &(style, nulls_in_four)) in shape.table.columns[first..].iter().zip(&styles) {
+                let extreme = *EXTREMES.choose(&mut random).unwrap();
+                let length = if random.random_bool(0.002) { 20_000 } else { random.random_range(0..12) };
+                cells.push(match (style, column.kind.holds_bytes()) {
+                    _ if random.random_ratio(nulls_in_four, 4) => Cell::Null,
+                    (0, false) => Cell::Int(extreme),
+                    (1, false) => Cell::Int(random.random()),
+                    (2, false) => Cell::Int(id.wrapping_mul(i64::MAX / 3)),
+                    (3, false) => Cell::Int(i64::MIN + id),
+                    (4, false) => Cell::Int(if id % 50 == 0 { extreme } else { 250 * id }),
+                    (_, false) => Cell::Int(i64::MAX),
+                    (0, true) => Cell::Bytes(b""),
+                    (1, true) => Cell::Bytes(&noise[id as usize..][..length]),
+                    (2, true) => Cell::Bytes(&noise[id as usize..][..32]),
+                    (3, true) => Cell::Bytes(&[0; 3][id as usize % 4..]),
+                    (_, true) => Cell::Bytes(&text[id as usize % 40..][..length]),
+                });
+            }
+            world.state.rows[0].insert(shape.key.of(&cells, Era::Live), row::encode(&cells));
+        }
+        let mut bulk = Bulk::new(&world.shapes[0], &world.storage);
+        bulk.append(world.state.rows[0].iter().map(|(key, row)| (key.clone(), Some(row[..].into()))).collect())
+            .unwrap();
+        world.state.roots[0] = bulk.finish();
+        world.save().unwrap();
+        world.read_all(&world.state).unwrap();
+    }
+}
+
 /// Counts what is written, and has no room for long writes.
 struct Watched<S> {
     inner: S,
     write_bytes_max: usize,
+    /// The number of a write that is made and then reported to have failed.
+    refused: usize,
+    writes: AtomicUsize,
     written_bytes: std::sync::Mutex<usize>,
     refusals: std::sync::Mutex<usize>,
 }
 
 impl<S> Watched<S> {
     fn new(inner: S, write_bytes_max: usize) -> Self {
-        Self { inner, write_bytes_max, written_bytes: 0.into(), refusals: 0.into() }
+        Self {
+            inner,
+            write_bytes_max,
+            refused: usize::MAX,
+            writes: 0.into(),
+            written_bytes: 0.into(),
+            refusals: 0.into(),
+        }
     }
 }
 
@@ -209,7 +349,11 @@ impl<S: Store> Store for Watched<S> {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        if bytes.len() > self.write_bytes_max {
+        let is_refused = self.writes.fetch_add(1, Relaxed) == self.refused;
+        if is_refused {
+            self.inner.write(offset, bytes)?;
+        }
+        if is_refused || bytes.len() > self.write_bytes_max {
             *self.refusals.lock().unwrap() += 1;
             return Err(io::ErrorKind::StorageFull.into());
         }

@@ -80,6 +80,22 @@ fn from_an_empty_disk_and_then_from_its_snapshot() {
     assert_server_0_is_whole_and_votes(&site);
 }
 
+/// The room that a server keeps for a state sync is reckoned from the size of its own state.
+#[test]
+fn a_fetched_state_is_packed_as_the_original_is() {
+    let mut site = site();
+    let state_bytes = |site: &Site| troth_server::disk_bytes(&site.path(DATA).join("state"));
+    site.kill([0]);
+    let original_bytes = state_bytes(&site);
+    fs::remove_dir_all(site.path(DATA)).unwrap();
+    write_some(&site, 1);
+    site.serve(0);
+    assert_eq!(from_server_0(&site, EVERYTHING), site.rows(EVERYTHING));
+    let fetched_bytes = state_bytes(&site);
+    println!("{fetched_bytes} against {original_bytes}");
+    assert!(fetched_bytes < original_bytes / 2 * 3, "{fetched_bytes} against {original_bytes}");
+}
+
 /// An operator goes by `ready` before taking the next server down.
 #[test]
 fn a_server_with_a_new_disk_is_not_ready_until_it_votes() {
