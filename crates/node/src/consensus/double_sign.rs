@@ -13,6 +13,7 @@ pub mod promises;
 pub mod recovery_votes;
 pub mod rejoin;
 pub mod rejoin_check;
+mod rejoining;
 pub mod restart_rule;
 pub mod veto_keeper;
 pub mod vote_record;

@@ -29,7 +29,7 @@ const VETO: u8 = 120;
 pub enum Message {
     /// A number that the asker drew as it started.
     Question(u64),
-    /// That number, a testimony, the witness's standing, and the asker's highest incarnation that it has saved.
+    /// That number, the sender's last votes, its standing, and the asker's highest incarnation that it has saved.
     Answer(u64, Box<LastVotes>, Standing, Option<Incarnation>),
     /// The sender will never vote to finalize this view. It abstains, so it is not trusted. See [`super::recovery_votes`].
     Promise(u64, Standing),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tokio::sync::Notify;
 
 use super::{
-    restart_rule::{Standing, Witnesses},
+    restart_rule::{Standing, Standings},
     vote_tracker::Nullify,
 };
 
@@ -37,7 +37,7 @@ impl Promises {
         }
     }
 
-    pub fn promises(&self, view: u64) -> Witnesses {
+    pub fn promises(&self, view: u64) -> Standings {
         of_view(&self.promises.lock(), view)
     }
 

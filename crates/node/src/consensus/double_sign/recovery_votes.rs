@@ -27,7 +27,7 @@ use super::{
     loopback::LoopbackSender,
     messages::Message,
     promises::Promises,
-    restart_rule::{RestartRule, Standing, Witnesses},
+    restart_rule::{RestartRule, Standing, Standings},
     vote_tracker::{Certificate, Nullify, Signed, Vote, VoteTracker},
     wait_report::WaitReport,
 };
@@ -101,14 +101,14 @@ impl<S: Sender<PublicKey = PeerKey>> RecoveryVotes<S> {
     /// This server may be unable to check that block, as when its clock is slow.
     fn view_of_peers(&self, entered: u64, random: &mut impl Runtime) -> Option<u64> {
         let view = Some(self.vote_tracker.certified_view() + 1).filter(|&view| view > entered)?;
-        (self.witnesses(view, &self.votes_to_nullify(view, random)).len() >= self.rule.needed).then_some(view)
+        (self.standings(view, &self.votes_to_nullify(view, random)).len() >= self.rule.needed).then_some(view)
     }
 
     /// The peers that have promised `view`, or have cast one of these `votes` to nullify it.
-    fn witnesses(&self, view: u64, votes: &BTreeMap<Participant, Nullify>) -> Witnesses {
-        let mut witnesses = self.promises.promises(view);
-        witnesses.extend(votes.keys().map(|&peer| (peer, Standing::Trusted)));
-        witnesses
+    fn standings(&self, view: u64, votes: &BTreeMap<Participant, Nullify>) -> Standings {
+        let mut standings = self.promises.promises(view);
+        standings.extend(votes.keys().map(|&peer| (peer, Standing::Trusted)));
+        standings
     }
 
     /// Returns false if its journal has, or may have, a vote to finalise that view.
@@ -136,7 +136,7 @@ impl<S: Sender<PublicKey = PeerKey>> RecoveryVotes<S> {
             *sent = Sent::Promise;
         }
         let mut votes = self.votes_to_nullify(view, random);
-        if let Some(wait) = self.rule.wait(standing, &self.witnesses(view, &votes)) {
+        if let Some(wait) = self.rule.wait(standing, &self.standings(view, &votes)) {
             return Some(wait);
         }
         let own = Nullify::sign::<Digest>(&self.scheme, round(view)).expect("the gate is open");

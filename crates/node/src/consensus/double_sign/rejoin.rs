@@ -1,7 +1,7 @@
 //! What a server does at every start, before its engine runs: it asks its peers how the chain stands, and follows it.
 //!
 //! The block log takes their certificates as it would the engine's, so blocks are fetched and executed while nothing
-//! can be signed. The [`RejoinCheck`] says when that has gone far enough.
+//! can be signed. [`Rejoining`] makes every decision, and this module does its I/O.
 
 use commonware_codec::Encode;
 use commonware_consensus::Viewable;
@@ -22,6 +22,7 @@ use super::{
     messages::Message,
     promises::Promises,
     rejoin_check::{Decision, RejoinCheck, view_of},
+    rejoining::{Answer, Effect, Progress, Rejoining},
     restart_rule::Standing,
     veto_keeper::VetoKeeper,
     vote_tracker::{Certificate, Finalization, VoteTracker},
@@ -33,15 +34,6 @@ use crate::{
     ordering::Orderer,
 };
 
-/// How long the block of one final certificate is awaited, before the log is given a newer one all the same.
-const FOLLOW_PATIENCE: Duration = Duration::from_secs(5);
-/// A wait for a final block is logged once it has lasted this long without progress.
-const BLOCK_PATIENCE: Duration = Duration::from_secs(30);
-/// While such a wait makes no progress, the newest finalization is sent to the peers' engines this often.
-///
-/// A server that restarts after its epoch's last block waits until the epoch ends, since it cannot execute the later blocks. Peers
-/// that lag must still hear of the last, or too few may sign its header.
-const REPEAT_FINALIZATION_EVERY: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Tells each peer of this server's incarnation, in case it has missed or lost that, and shows it its own.
@@ -88,130 +80,150 @@ impl Rejoin {
         fence: Arc<Fence<impl Engine, impl Machine>>,
     ) {
         let mut recalled = rejoin_check.finalized().cloned();
-        let (mut asking, mut next_question) = (Some((rejoin_check, decide)), runtime.current());
-        let (mut this_start, mut wait_report) = (runtime.random(), WaitReport::new(self.status.clone(), self.faults));
-        let (mut followed_view, mut follow_anyway_at) = (0, runtime.current());
-        let (mut last_executed, mut stuck_since, mut repeated_at) = (0, runtime.current(), runtime.current());
+        let (mut next_tick, mut decide) = (runtime.current(), Some(decide));
+        let mut rejoining = Some(Rejoining::new(rejoin_check, runtime.random(), veto.began(), runtime.current()));
+        let mut wait_report = WaitReport::new(self.status.clone(), self.faults);
         loop {
-            let (peer, message) = tokio::select! {
+            let received = tokio::select! {
                 biased;
-                () = runtime.sleep_until(next_question), if asking.is_some() => {
-                    let (now, executed) = (runtime.current(), self.status.executed_view());
-                    if let Some((rejoin_check, _)) = &mut asking && fence.is_open() && let Some(incarnation) = rejoin_check.incarnation() {
-                        if !runtime.record_incarnation(incarnation.0) {
-                            return;
-                        }
-                        if rejoin_check.is_announcing() {
-                            to_peers.send(Recipients::All, Message::Incarnation(incarnation).encode(), true);
-                        }
-                    }
-                    if let Some((rejoin_check, _)) = &mut asking && rejoin_check.begins_again() {
-                        this_start = runtime.random();
-                    }
-                    let is_allowed = match &mut asking {
-                        Some((rejoin_check, _)) => veto.allows(rejoin_check).await,
-                        None => false,
-                    };
-                    match asking.take_if(|(rejoin_check, _)| is_allowed && rejoin_check.is_over(now, self.orderer.logged_view(), executed)) {
-                        Some((rejoin_check, decide)) => {
-                            if rejoin_check.is_second_history() {
-                                veto.note_restart().await;
-                            }
-                            drop(decide.send(rejoin_check.decide())); // The server may be stopping.
-                        }
-                        None => drop(to_peers.send(Recipients::All, Message::Question(this_start).encode(), true)),
-                    }
-                    wait_report.update(asking.as_ref().and_then(|(rejoin_check, _)| rejoin_check.wait()), now);
-                    let awaited = asking.as_ref().and_then(|(rejoin_check, _)| rejoin_check.awaited_block(now, executed));
-                    if awaited.is_none() || executed != last_executed {
-                        (last_executed, stuck_since) = (executed, now);
-                    } else if now >= stuck_since + BLOCK_PATIENCE {
-                        tracing::warn!(
-                            view = awaited,
-                            "no peer has supplied the block of a round that is final, or one before it. Start any server \
-                             that may have it. If none has, as after a start from backups, see docs/restoring.md"
-                        );
-                        stuck_since = now;
-                    }
-                    if now >= stuck_since.max(repeated_at) + REPEAT_FINALIZATION_EVERY && let Some(newest) = recalled.clone() {
-                        to_engines.send(Recipients::All, Certificate::Finalization(newest).encode(), true);
-                        repeated_at = now;
-                    }
-                    next_question = now + ASK_EVERY;
-                    continue;
-                }
+                () = runtime.sleep_until(next_tick), if rejoining.is_some() => None,
                 received = from_peers.recv() => match received {
-                    Ok(received) => received,
+                    Ok(received) => Some(received),
                     Err(_) => return,
                 },
             };
-            let Some(number) = self.scheme.participants().index(&peer) else { continue };
-            match (Message::decode(message, &self.scheme), &mut asking) {
-                (Some(Message::Question(start)), _) => {
-                    if let Some(record) = veto.record_for_peers() {
-                        to_peers.send(Recipients::One(peer.clone()), Message::Veto(record.into()).encode(), true);
-                    }
-                    self.recall_from_log(&mut recalled).await;
-                    // These come first, so that the testimony reaches as far as any vote that this server has lost, and
-                    // any grant that it sent before it saved that incarnation.
-                    let held = self.incarnations.saved(number);
-                    let is_voting = self.vote_tracker.certified_view() >= self.status.silent_through();
-                    let standing = if is_voting { Standing::Trusted } else { Standing::of_abstainer(&self.status) };
-                    let mut last_votes = Box::new(self.vote_tracker.last_votes_of(number));
-                    // The witness knows only what the engine has seen, and a peer must not take the network for a new one.
-                    let known = [&recalled, &last_votes.1].into_iter().flatten();
-                    last_votes.1 = known.max_by_key(|finalization| finalization.view()).cloned();
-                    // An answer also serves as a grant, for which the order is the opposite. The peer will ask again.
-                    if held == self.incarnations.saved(number) {
-                        let answer = Message::Answer(start, last_votes, standing, held);
-                        to_peers.send(Recipients::One(peer), answer.encode(), true);
+            let now = runtime.current();
+            let progress = || Progress {
+                now,
+                logged_view: self.orderer.logged_view(),
+                executed: veto.context.reached(),
+                is_fence_open: fence.is_open(),
+            };
+            let effects = match (received, &mut rejoining) {
+                (None, Some(rejoining)) => {
+                    next_tick = now + ASK_EVERY;
+                    let progress = progress();
+                    veto.context.veto.with(|veto| rejoining.tick(progress, veto, &mut runtime))
+                }
+                (None, None) => continue,
+                (Some((key, message)), rejoining) => {
+                    let Some(peer) = self.scheme.participants().index(&key) else { continue };
+                    match (Message::decode(message, &self.scheme), rejoining) {
+                        (Some(Message::Answer(nonce, last_votes, standing, incarnation)), Some(rejoining)) => {
+                            let answer = Answer { peer, nonce, last_votes: *last_votes, standing, incarnation };
+                            let effects = rejoining.hear(answer, progress(), &mut runtime);
+                            recalled =
+                                recalled.into_iter().chain(rejoining.finalized().cloned()).max_by_key(Viewable::view);
+                            effects
+                        }
+                        (Some(Message::Veto(record)), Some(_)) => {
+                            veto.hear(peer, *record);
+                            continue;
+                        }
+                        (Some(Message::Question(nonce)), _) => {
+                            if let Some(record) = veto.record_for_peers() {
+                                to_peers.send(
+                                    Recipients::One(key.clone()),
+                                    Message::Veto(record.into()).encode(),
+                                    true,
+                                );
+                            }
+                            if let Some(answer) = self.answer(peer, nonce, &mut recalled).await {
+                                to_peers.send(Recipients::One(key), answer.encode(), true);
+                            }
+                            continue;
+                        }
+                        (Some(Message::Renewal(nonce)), _) => {
+                            let grant =
+                                lease::grant(self.vote_tracker.durable_view(), &self.incarnations, peer, Some(nonce));
+                            to_peers.send(Recipients::One(key), grant, true);
+                            continue;
+                        }
+                        (Some(message), rejoining) => {
+                            self.take(peer, message, rejoining.is_none().then_some(&*fence));
+                            continue;
+                        }
+                        (None, _) => continue,
                     }
                 }
-                (Some(Message::Answer(start, last_votes, standing, held)), Some((rejoin_check, _)))
-                    if start == this_start =>
-                {
-                    if rejoin_check.hear_incarnation(number, held) {
+            };
+            for effect in effects {
+                match effect {
+                    Effect::RecordIncarnation(view) => {
+                        if !runtime.record_incarnation(view) {
+                            return;
+                        }
+                    }
+                    Effect::RecordDoubt(restore) => {
                         if !runtime.record_doubt() {
                             return;
                         }
                         self.status.note_suspect(true);
-                        self.status.note_restore(rejoin_check.restore());
+                        self.status.note_restore(restore);
                     }
-                    let certified_view = last_votes.0.as_ref().map_or(0, |highest| highest.view().get());
-                    rejoin_check.hear(number, *last_votes, standing, &mut runtime);
-                    self.lease.hear_answer(number, certified_view);
-                    recalled = recalled.into_iter().chain(rejoin_check.finalized().cloned()).max_by_key(Viewable::view);
-                    // The log syncs each certificate before it reads any block that it has fetched. On a slow disk, a
-                    // stream of them would keep it from ever storing one.
-                    let has_room = self.orderer.logged_view() >= followed_view || runtime.current() >= follow_anyway_at;
-                    if let Some(newest) =
-                        rejoin_check.finalized().filter(|newest| has_room && newest.view().get() > followed_view)
-                    {
-                        (followed_view, follow_anyway_at) = (newest.view().get(), runtime.current() + FOLLOW_PATIENCE);
-                        self.log.follow(newest.clone());
+                    Effect::Broadcast(message) => drop(to_peers.send(Recipients::All, message.encode(), true)),
+                    Effect::Grant(peer, certified_view) => self.lease.hear_answer(peer, certified_view),
+                    Effect::Follow(finalization) => self.log.follow(finalization),
+                    Effect::RepeatFinalization => {
+                        if let Some(newest) = recalled.clone() {
+                            to_engines.send(Recipients::All, Certificate::Finalization(newest).encode(), true);
+                        }
+                    }
+                    Effect::KeepVeto { objection, hears_enough_peers } => {
+                        veto.keep(objection.as_deref(), hears_enough_peers).await;
+                    }
+                    Effect::ReportWait(wait) => wait_report.update(wait, now),
+                    Effect::ReportMissingBlock(view) => tracing::warn!(
+                        view,
+                        "no peer has supplied the block of a round that is final, or one before it. Start any server that may \
+                         have it. If none has, as after a start from backups, see docs/restoring.md"
+                    ),
+                    Effect::GiveUpLaterBlocks => veto.note_restart().await,
+                    Effect::Decide(decision) => {
+                        rejoining = None;
+                        if let Some(decide) = decide.take() {
+                            drop(decide.send(*decision)); // The server may be stopping.
+                        }
                     }
                 }
-                (Some(Message::Incarnation(incarnation)), _) => self.incarnations.hear(number, incarnation),
-                (Some(Message::Reminder(own, held)), asking) => {
-                    own.into_iter().for_each(|incarnation| self.incarnations.hear(number, incarnation));
-                    // While it asks, the same peer's answer shows the same.
-                    if let Some(view) = self.incarnation_key.check(held).filter(|_| asking.is_none()) {
-                        fence.hear_incarnation(view);
-                    }
-                }
-                (Some(Message::Renewal(nonce)), _) => {
-                    let grant = lease::grant(self.vote_tracker.durable_view(), &self.incarnations, number, Some(nonce));
-                    to_peers.send(Recipients::One(peer), grant, true);
-                }
-                (Some(Message::Grant(view, nonce, held)), None) => {
-                    self.incarnation_key.check(held).into_iter().for_each(|view| fence.hear_incarnation(view));
-                    self.lease.hear(number, view, nonce);
-                }
-                (Some(Message::Promise(view, standing)), _) => self.promises.hear_promise(number, view, standing),
-                (Some(Message::Second(vote)), _) => self.promises.hear_second(number, vote),
-                (Some(Message::Veto(record)), Some(_)) => veto.hear(number, *record),
-                _ => {}
             }
+        }
+    }
+
+    /// Returns `None` if the peer's incarnation has changed meanwhile. The peer will ask again.
+    async fn answer(&self, peer: Participant, nonce: u64, recalled: &mut Option<Finalization>) -> Option<Message> {
+        self.recall_from_log(recalled).await;
+        // These come first, so that the answer reaches as far as any vote that this server has lost, and any grant that it sent
+        // before it saved that incarnation.
+        let held = self.incarnations.saved(peer);
+        let is_voting = self.vote_tracker.certified_view() >= self.status.silent_through();
+        let standing = if is_voting { Standing::Trusted } else { Standing::of_abstainer(&self.status) };
+        let mut last_votes = Box::new(self.vote_tracker.last_votes_of(peer));
+        // The tracker knows only what the engine has seen, and a peer must not take the network for a new one.
+        let known = [&*recalled, &last_votes.1].into_iter().flatten();
+        last_votes.1 = known.max_by_key(|finalization| finalization.view()).cloned();
+        // An answer also serves as a grant, for which the order is the opposite.
+        (held == self.incarnations.saved(peer)).then_some(Message::Answer(nonce, last_votes, standing, held))
+    }
+
+    /// Takes a message that needs no reply. There is no `fence` while the validator asks, since the answers show the same.
+    fn take(&self, peer: Participant, message: Message, fence: Option<&Fence<impl Engine, impl Machine>>) {
+        let show = |fence: &Fence<_, _>, held| {
+            self.incarnation_key.check(held).into_iter().for_each(|view| fence.hear_incarnation(view));
+        };
+        match (message, fence) {
+            (Message::Incarnation(incarnation), _) => self.incarnations.hear(peer, incarnation),
+            (Message::Reminder(own, held), _) => {
+                own.into_iter().for_each(|incarnation| self.incarnations.hear(peer, incarnation));
+                fence.into_iter().for_each(|fence| show(fence, held));
+            }
+            (Message::Grant(view, nonce, held), Some(fence)) => {
+                show(fence, held);
+                self.lease.hear(peer, view, nonce);
+            }
+            (Message::Promise(view, standing), _) => self.promises.hear_promise(peer, view, standing),
+            (Message::Second(vote), _) => self.promises.hear_second(peer, vote),
+            _ => {}
         }
     }
 

@@ -23,6 +23,7 @@ use commonware_consensus::Viewable;
 use commonware_cryptography::{blake3::Digest, certificate::Scheme as _};
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
+use rand::CryptoRng;
 use std::{
     collections::{BTreeMap, VecDeque},
     time::{Duration, SystemTime},
@@ -34,12 +35,12 @@ use super::{
     incarnations::{
         Incarnation, IncarnationKey, in_later_history, incarnation_at, is_of_candidate, view_of_incarnation,
     },
-    restart_rule::{RestartRule, Standing, Witnesses},
+    restart_rule::{RestartRule, Standing, Standings},
     vote_record::record_for,
     vote_tracker::{Certificate, Finalization, LastVotes, Signed, Vote, VoteTracker},
 };
 use crate::{
-    Runtime, Step, VoteRecord, Wait,
+    Step, VoteRecord, Wait,
     consensus::{ConsensusContext, EMPTY_VIEWS, Scheme, VIEWS_KEPT},
     settings::millis,
 };
@@ -77,7 +78,7 @@ pub struct RejoinCheck {
     vouched_view: Option<u64>,
     answers: BTreeMap<Participant, Answer>,
     /// The best standing that each peer has claimed.
-    witnesses: Witnesses,
+    standings: Standings,
     /// The highest certified view in the answers that made those claims, and the newest final one.
     first_highest_view: u64,
     first_final_view: u64,
@@ -171,7 +172,7 @@ impl RejoinCheck {
             unheard: BTreeMap::new(),
             vouched_view: None,
             answers: BTreeMap::new(),
-            witnesses: Witnesses::new(),
+            standings: Standings::new(),
             first_highest_view: 0,
             first_final_view: 0,
             highest_view: 0,
@@ -248,7 +249,7 @@ impl RejoinCheck {
     }
 
     pub fn trusted_peers(&self) -> usize {
-        self.rule.shortfall(Standing::Whole, &self.witnesses).trusted
+        self.rule.shortfall(Standing::Whole, &self.standings).trusted
     }
 
     pub fn hears_enough_peers(&self, now: SystemTime) -> bool {
@@ -260,15 +261,22 @@ impl RejoinCheck {
         (self.first_highest_view, self.first_final_view) = (self.highest_view, self.final_view());
     }
 
-    pub fn hear(&mut self, peer: Participant, last_votes: LastVotes, standing: Standing, runtime: &mut impl Runtime) {
-        let (before, time) = (self.highest_view, runtime.current());
-        self.weigh(last_votes, runtime);
+    pub fn hear(
+        &mut self,
+        peer: Participant,
+        last_votes: LastVotes,
+        standing: Standing,
+        time: SystemTime,
+        random: &mut impl CryptoRng,
+    ) {
+        let before = self.highest_view;
+        self.weigh(last_votes, random);
         self.note_final_view(time);
         self.unheard.remove(&(peer.get() as u16));
         let is_first = self.answers.insert(peer, Answer { time, is_voting: standing == Standing::Trusted }).is_none();
-        let has_risen = self.witnesses.get(&peer) < Some(&standing);
+        let has_risen = self.standings.get(&peer) < Some(&standing);
         if has_risen {
-            self.witnesses.insert(peer, standing);
+            self.standings.insert(peer, standing);
         }
         if is_first || has_risen && self.is_suspect() {
             (self.first_highest_view, self.first_final_view) = (self.highest_view, view_of(self.finalized()));
@@ -329,7 +337,7 @@ impl RejoinCheck {
                 "another copy of this server's folder has run in its place. Make sure that it has stopped"
             );
             // The peers are counted again, so that M is from their answers.
-            (self.disk.record, self.witnesses, self.announced) = (VoteRecord::Doubtful, Witnesses::new(), None);
+            (self.disk.record, self.standings, self.announced) = (VoteRecord::Doubtful, Standings::new(), None);
         }
         is_replaced
     }
@@ -371,7 +379,7 @@ impl RejoinCheck {
     pub fn begins_again(&mut self) -> bool {
         let begins = self.is_in_doubt() && self.has_announced() && self.counted_after != self.announced;
         if begins {
-            (self.counted_after, self.witnesses) = (self.announced, Witnesses::new());
+            (self.counted_after, self.standings) = (self.announced, Standings::new());
             self.first_highest_view = self.highest_view;
         }
         begins
@@ -389,16 +397,16 @@ impl RejoinCheck {
 
     fn wait_for_later_data(&self) -> Option<Wait> {
         let (absent, possible_holders) = self.unheard.clone().into_iter().unzip();
-        let wait = Wait { absent, possible_holders, ..self.rule.shortfall(Standing::Whole, &self.witnesses) };
+        let wait = Wait { absent, possible_holders, ..self.rule.shortfall(Standing::Whole, &self.standings) };
         Some(wait).filter(|wait| !wait.absent.is_empty())
     }
 
     fn wait_for_answers(&self) -> Option<Wait> {
-        self.rule.wait(Standing::of_disk(self.restore().is_none()), &self.witnesses).filter(|_| self.is_suspect())
+        self.rule.wait(Standing::of_disk(self.restore().is_none()), &self.standings).filter(|_| self.is_suspect())
     }
 
     fn wait_for_holders(&self) -> Option<Wait> {
-        let mut holders = self.witnesses.clone();
+        let mut holders = self.standings.clone();
         holders.retain(|peer, _| self.shown.get(peer).copied() >= self.announced);
         (self.is_in_doubt() && self.is_announcing()).then(|| self.rule.shortfall(Standing::Restored, &holders))
     }
@@ -414,7 +422,7 @@ impl RejoinCheck {
     }
 
     /// Only signatures count, so a liar can keep nobody waiting for longer than the truth would.
-    fn weigh(&mut self, (highest, finalized, signed, vote): LastVotes, random: &mut impl Runtime) {
+    fn weigh(&mut self, (highest, finalized, signed, vote): LastVotes, random: &mut impl CryptoRng) {
         let scheme = &self.scheme;
         let is_newer = |newest: &Finalization| newest.view().get() > view_of(self.finalized.as_ref());
         if let Some(newest) = finalized.filter(is_newer).filter(|newest| newest.verify(random, scheme, &Sequential)) {
@@ -473,7 +481,7 @@ impl RejoinCheck {
         (self.hears_enough_peers(now) && executed < self.first_final_view).then_some(self.first_final_view)
     }
 
-    pub fn decide(self) -> Decision {
+    pub fn decide(&self) -> Decision {
         // Nobody needs a vote in an earlier round.
         let mut silent_through = self.highest_view.saturating_sub(1);
         if self.has_forgotten() && self.second_history.is_none() {
@@ -495,7 +503,7 @@ impl RejoinCheck {
             suspect_through: self.is_suspect().then(|| self.lost_votes_bound()),
             promised_through: self.disk.promised_view,
             notarized_through,
-            floor: self.finalized,
+            floor: self.finalized.clone(),
         }
     }
 

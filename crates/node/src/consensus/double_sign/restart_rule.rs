@@ -27,7 +27,7 @@ pub enum Standing {
 }
 
 /// The peers that have given their word.
-pub type Witnesses = BTreeMap<Participant, Standing>;
+pub type Standings = BTreeMap<Participant, Standing>;
 
 #[derive(Clone, Copy)]
 pub struct RestartRule {
@@ -56,14 +56,14 @@ impl RestartRule {
     }
 
     /// Returns `None` if the word of `peers` is enough.
-    pub fn wait(self, own: Standing, peers: &Witnesses) -> Option<Wait> {
+    pub fn wait(self, own: Standing, peers: &Standings) -> Option<Wait> {
         let wait = self.shortfall(own, peers);
         let is_enough = wait.trusted >= self.needed || wait.absent.is_empty() && !wait.needs_operators;
         (!is_enough).then_some(wait)
     }
 
     /// How far `peers` are from either kind of group.
-    pub fn shortfall(self, own: Standing, peers: &Witnesses) -> Wait {
+    pub fn shortfall(self, own: Standing, peers: &Standings) -> Wait {
         let count = |least| peers.values().filter(|&&standing| standing >= least).count();
         let trusted = count(Standing::Trusted);
         let whole = count(Standing::Whole) + usize::from(own >= Standing::Whole);

@@ -6,19 +6,15 @@ use commonware_utils::{Participant, sequence::U64};
 use std::time::{Duration, SystemTime};
 use troth_model::wire;
 
-use super::{both_copies, rejoin_check::RejoinCheck};
+use super::both_copies;
 use crate::{
     Epoch, Runtime, now,
-    runtime::elapsed,
-    veto::{Evidence, Objection, Reached, Situation, Verdict, Veto, VetoRecord},
+    veto::{Evidence, Objection, Veto, VetoRecord},
     veto_context::VetoContext,
 };
 
 /// A shorter veto is part of an ordinary start, in which a witness was quicker than the peers.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
-/// A veto that ends sooner has only run ahead of the peers' next answers. A liar can bring one with each block, so such a veto
-/// must not begin the wait for a moving chain again.
-const ANSWERED_WITHIN: Duration = Duration::from_secs(1);
 const LOG_EVERY: Duration = Duration::from_secs(10);
 const KEY: u64 = 0;
 
@@ -26,10 +22,9 @@ pub struct VetoKeeper<R> {
     runtime: R,
     /// Its files exist only once there has been something to save.
     partition: String,
-    context: VetoContext,
+    pub context: VetoContext,
     began: SystemTime,
     saved: VetoRecord,
-    vetoed_since: Option<SystemTime>,
     /// When the present veto is next to be logged.
     log_at: Option<SystemTime>,
 }
@@ -41,7 +36,7 @@ impl<R: Runtime> VetoKeeper<R> {
         context.veto.begin_epoch(veto, epoch.validators());
         context.status.note_vetoed_at(None);
         let (began, saved) = (runtime.current(), VetoRecord::default());
-        let mut keeper = Self { runtime, partition, context, began, saved, vetoed_since: None, log_at: None };
+        let mut keeper = Self { runtime, partition, context, began, saved, log_at: None };
         if keeper.runtime.scan(&keeper.partition).await.is_ok() {
             keeper.recall().await;
         }
@@ -82,26 +77,15 @@ impl<R: Runtime> VetoKeeper<R> {
         evidence.into_iter().for_each(|evidence| self.context.show_evidence(evidence));
     }
 
-    /// Whether the veto lets the validator vote. Call it regularly until the engine starts.
-    pub async fn allows(&mut self, check: &mut RejoinCheck) -> bool {
-        let executed = self.context.reached();
-        let situation = Situation {
-            reached: Reached { view: executed.view.max(check.final_view()), ..executed },
-            is_suspect: check.is_suspect(),
-            has_word: check.is_second_history(),
-            trusted_peers: check.trusted_peers(),
-            listened: elapsed(&self.runtime, self.began),
-        };
-        let verdict = self.context.veto.with(|veto| veto.verdict(situation));
-        let objection = if let Verdict::Vetoed(objection) = &verdict { Some(&**objection) } else { None };
-        if objection.is_some() {
-            self.vetoed_since.get_or_insert(self.runtime.current());
-        } else if self.vetoed_since.take().is_some_and(|since| elapsed(&self.runtime, since) >= ANSWERED_WITHIN) {
-            check.note_returned_data();
-        }
-        self.report(objection.filter(|_| check.hears_enough_peers(self.runtime.current())));
+    /// When it began to take evidence.
+    pub fn began(&self) -> SystemTime {
+        self.began
+    }
+
+    /// Saves and reports the objection that holds now. Call it regularly until the engine starts.
+    pub async fn keep(&mut self, objection: Option<&Objection>, hears_enough_peers: bool) {
+        self.report(objection, hears_enough_peers);
         self.save(objection.map(|objection| objection.evidence.clone())).await;
-        verdict == Verdict::MayVote
     }
 
     /// Gives up all blocks that the validator lacks, as it begins a second history.
@@ -128,12 +112,12 @@ impl<R: Runtime> VetoKeeper<R> {
         }
     }
 
-    fn report(&mut self, objection: Option<&Objection>) {
+    fn report(&mut self, objection: Option<&Objection>, hears_enough_peers: bool) {
         let (now, status) = (self.runtime.current(), &self.context.status);
-        let Some(objection) = objection else {
+        let Some(objection) = objection.filter(|_| hears_enough_peers) else {
             self.log_at = None;
             // A veto also goes unreported while too few peers answer, but then it has not ended.
-            if self.vetoed_since.is_none() && status.vetoed_at().is_some() {
+            if objection.is_none() && status.vetoed_at().is_some() {
                 tracing::info!("the witness's veto has ended");
                 status.note_vetoed_at(None);
             }
