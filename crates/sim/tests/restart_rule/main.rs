@@ -11,11 +11,15 @@ const ONE_OF_EACH: Scenario = Scenario {
     validators: 4,
     liars: 1,
     rollbacks: 1,
+    absent: 0,
+    tolerated: None,
     views: 3,
     boundary: None,
     conflict: Conflict::FinalizedAndNullified,
     has_slow_answers: false,
 };
+/// The smallest committee that may list witnesses.
+const WITH_WITNESSES: Scenario = Scenario { validators: 5, tolerated: Some(2), ..ONE_OF_EACH };
 const SAME_FOUR: Option<Boundary> = Some(Boundary { view: 1, replaces_one: false });
 const REPLACEMENT: Option<Boundary> = Some(Boundary { view: 1, replaces_one: true });
 
@@ -97,4 +101,44 @@ fn no_part_of_the_rule_can_be_left_out() {
     ] {
         assert_eq!(explore(Scenario { rule, boundary, views: 1, ..ONE_OF_EACH }), Verdict::Forks);
     }
+}
+
+#[test]
+fn five_whose_witnesses_lie_bear_a_rollback_beside_a_liar() {
+    for conflict in CONFLICTS {
+        assert_eq!(explore(Scenario { conflict, ..WITH_WITNESSES }), Verdict::Holds);
+    }
+}
+
+#[test]
+fn five_whose_witnesses_lie_bear_two_rollbacks() {
+    for conflict in CONFLICTS {
+        assert_eq!(explore(Scenario { liars: 0, rollbacks: 2, views: 1, conflict, ..WITH_WITNESSES }), Verdict::Holds);
+    }
+}
+
+#[test]
+fn lying_witnesses_lower_the_bound_to_the_stated_one() {
+    let three = Scenario { rollbacks: 2, views: 1, ..WITH_WITNESSES };
+    assert_eq!(explore(three), Verdict::Forks);
+    assert_eq!(explore(Scenario { tolerated: None, ..three }), Verdict::Holds);
+    // Among four a quorum would bear only f, which is why four may list no witnesses.
+    assert_eq!(explore(Scenario { tolerated: Some(1), ..ONE_OF_EACH }), Verdict::Forks);
+}
+
+#[test]
+fn witnesses_end_the_wait_for_an_absent_validator() {
+    let one_absent = Scenario { absent: 1, liars: 0, rollbacks: 0, ..WITH_WITNESSES };
+    assert_eq!(explore(Scenario { tolerated: None, ..one_absent }), Verdict::Deadlocks);
+    assert_eq!(explore(one_absent), Verdict::Holds);
+}
+
+/// Among five, two quorums share more validators than the bound, whatever the group. Among 3f + 1 the group's size alone keeps it.
+#[test]
+fn seven_whose_witnesses_lie_bear_three_faults_and_no_smaller_group_would() {
+    let seven = Scenario { validators: 7, liars: 2, tolerated: Some(3), views: 1, ..ONE_OF_EACH };
+    assert_eq!(explore(seven), Verdict::Holds);
+    assert_eq!(explore(Scenario { rule: Rule::SmallGroupSeconds, ..seven }), Verdict::Forks);
+    let seven = Scenario { views: 3, conflict: Conflict::TwoBlocksNotarized, ..seven };
+    assert_eq!(explore(Scenario { rule: Rule::SmallGroupFindsM, ..seven }), Verdict::Forks);
 }

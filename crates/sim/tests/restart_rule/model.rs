@@ -23,6 +23,10 @@ pub enum Rule {
     AnyVoteClearsLaterEpochs,
     /// A newcomer whose record has no vote is believed.
     TrustedNewcomers,
+    /// Witnesses release a group that is one too small for its bound, as a suspect finds M.
+    SmallGroupFindsM,
+    /// The same, as it seconds.
+    SmallGroupSeconds,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +36,11 @@ pub struct Scenario {
     pub liars: usize,
     /// How many disks may go back, each any number of times. Every machine may reboot any number of times.
     pub rollbacks: usize,
+    /// How many honest validators are down for good.
+    pub absent: usize,
+    /// Set if the members have listed witnesses, to the number of rollbacks and liars that they want to bear. The witnesses are
+    /// as bad as can be: they release every suspect at any time.
+    pub tolerated: Option<usize>,
     /// How many views the last epoch has.
     pub views: u8,
     pub boundary: Option<Boundary>,
@@ -157,7 +166,7 @@ impl Scenario {
     pub fn starts(&self) -> Vec<State> {
         let (seat, disk) = (Seat::Stays, Disk::default());
         let new = Validator { seat, may_roll_back: false, disk, mode: CLEAR, sent: [0; 2], has_answered: false };
-        let mut honest = vec![new; self.validators - self.liars];
+        let mut honest = vec![new; self.validators - self.liars - self.absent];
         if self.boundary.is_some_and(|boundary| boundary.replaces_one) {
             honest[0].seat = Seat::Leaves;
             honest.push(Validator { seat: Seat::Joins, disk: Disk { epoch: 1, ..disk }, ..new });
@@ -232,7 +241,10 @@ impl Scenario {
                 trusted.sort_by_key(|(_, one)| one.disk.view);
                 trusted.truncate(self.trusted_needed() - self.liars);
                 let hear = |answers: Answers, (_, peer): (usize, &Validator)| answers.with(peer);
-                vec![trusted.into_iter().fold(lies, hear), peers.fold(lies, hear)]
+                let mut group = Vec::from_iter(peers.clone());
+                group.sort_by_key(|(_, one)| one.disk.view);
+                group.truncate(self.group_needed(Rule::SmallGroupFindsM) - 1 - self.liars);
+                [trusted, group, peers.collect()].map(|heard| heard.into_iter().fold(lies, hear)).into()
             }
             Mode::Asking(answers) => {
                 for (peer, one) in peers.filter(|(_, one)| !one.has_answered) {
@@ -246,7 +258,9 @@ impl Scenario {
             _ => Vec::new(),
         };
         for Answers { all, trusted, highest_certified } in answers {
-            if usize::from(trusted) >= self.trusted_needed() || usize::from(all) == self.validators - 1 {
+            if usize::from(trusted) >= self.trusted_needed()
+                || usize::from(all) + 1 >= self.group_needed(Rule::SmallGroupFindsM)
+            {
                 let through = highest_certified + if self.rule == Rule::ShortAbstention { 1 } else { 2 };
                 steps.push(("finds M", become_(Mode::Abstaining { through })));
             }
@@ -289,7 +303,7 @@ impl Scenario {
             steps.push(("promises", send(state, me, view, PROMISE)));
         }
         let is_never_final = self.senders(state, disk.epoch, NULLIFY) > 2 * self.faults_max()
-            || self.senders(state, disk.epoch, NULLIFY | PROMISE) == self.validators;
+            || self.senders(state, disk.epoch, NULLIFY | PROMISE) >= self.group_needed(Rule::SmallGroupSeconds);
         if is_never_final || self.rule == Rule::NoPromises {
             steps.push(("seconds", send(state, me, view, SECOND)));
         }
@@ -365,6 +379,12 @@ impl Scenario {
 
     fn trusted_needed(&self) -> usize {
         1 + self.faults_max() * if self.rule == Rule::Grace { 1 } else { 2 }
+    }
+
+    /// How many validators of any standing are enough. It is one fewer if the rule under test is the `flawed` one.
+    fn group_needed(&self, flawed: Rule) -> usize {
+        let needed = self.tolerated.map_or(self.validators, |tolerated| self.faults_max() + 1 + tolerated);
+        needed - usize::from(self.rule == flawed)
     }
 
     fn faults_max(&self) -> usize {
