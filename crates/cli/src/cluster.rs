@@ -23,7 +23,7 @@ use std::{
     time::Duration,
 };
 use troth_database::StateBuilder;
-use troth_model::{Catalogue, Network, Notice, Rules, Site};
+use troth_model::{Catalogue, Network, Notice, PublicKey, Rules, Site, WitnessList};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::Schema;
 
@@ -103,7 +103,7 @@ struct Up {
 struct Init {
     /// Where to write network.json. With --server, also the members' keys and a folder to copy to each server
     dir: PathBuf,
-    #[arg(long, value_name = "FILE", help = parties::HELP, conflicts_with_all = ["servers", "tls", "publishers"])]
+    #[arg(long, value_name = "FILE", help = parties::HELP, conflicts_with_all = ["servers", "tls", "publishers", "witnesses"])]
     parties: Option<PathBuf>,
     /// Where phones reach a server, on port 7400 unless given. Its peers reach it 50 ports above. Give one for each,
     /// with the name of the site whose loss would take it
@@ -112,6 +112,9 @@ struct Init {
     /// Where servers reach a publisher, on port 7449 unless given. Each gets a folder for `troth cluster publish`
     #[arg(long = "publisher", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = publish::address)]
     publishers: Vec<String>,
+    /// The public key of a witness on whose word rebooted validators may go on without absent ones. May be repeated
+    #[arg(long = "witness", value_name = "KEY", value_delimiter = ',', value_parser = public_key)]
+    witnesses: Vec<PublicKey>,
     // TLS hides clients' queries from the path. Answers are verified either way. It is off because browsers do not
     // trust a private authority, and it adds 440 to 510 µs of CPU to a visit. Turn it on to try TLS, or for native
     // clients on a network that others can read. See journal/2027-01-05-tls-in-the-server.md.
@@ -237,16 +240,33 @@ fn up(
     Ok(())
 }
 
-fn init(Init { dir, parties, servers, publishers, tls, contents }: Init, interrupt: &Interrupt) -> Result<()> {
+fn init(
+    Init { dir, parties, servers, publishers, witnesses, tls, contents }: Init,
+    interrupt: &Interrupt,
+) -> Result<()> {
     if let Some(file) = parties {
         return parties::found(&dir, &file, &contents, interrupt);
     }
     let notice = contents.notice_with(publishers.len());
+    let witnesses = WitnessList::widest(witnesses, servers.len());
     let (servers, sites) = servers.into_iter().unzip();
-    let extras = Extras { mirrors: Vec::new(), tls, publishers, sites };
+    let extras = Extras { mirrors: Vec::new(), tls, publishers, sites, witnesses };
     let network = found(&dir, servers, &extras, &contents, notice, interrupt)?;
     warn_of_sites(&extras.sites);
+    state_bound(&extras.witnesses, extras.sites.len());
     describe(&dir, &network)
+}
+
+/// Says what a genesis with so many `validators` gains by its witnesses, and what it gives up.
+fn state_bound(witnesses: &WitnessList, validators: usize) {
+    if let Some(needed) = witnesses.whole_disks_needed(validators) {
+        show::note(&format!(
+            "After a power cut, {needed} validators go on without the rest once over half of the listed witnesses agree. If \
+             those fail too, the chain bears {} rolled-back disks and lying validators together, in place of {}.",
+            witnesses.tolerated,
+            validators - (validators - 1) / 3 - 1
+        ));
+    }
 }
 
 fn warn_of_sites<'a>(sites: impl IntoIterator<Item = &'a Option<String>>) {

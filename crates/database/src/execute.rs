@@ -31,6 +31,7 @@ mod statement;
 pub(crate) mod tables;
 mod views;
 mod votes;
+mod witnesses;
 pub mod work;
 
 pub use admit::{Inadmissible, Signer, Standings};

@@ -23,6 +23,7 @@ use sizes::Sizes;
 use std::{collections::BTreeSet, io, path::Path, sync::Arc};
 use troth_model::{
     Capacity, Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, Reason, Site, TableId, Value, Version,
+    WitnessList,
     row::{self, Cells},
     system::keys,
     wire::Reader,
@@ -136,6 +137,19 @@ impl StateBuilder {
         let too_old = || StateBuilderError::Rule("sites need version 4 of the rules".into());
         Site::check_name(&site.name)?;
         self.add_new(self.schema.sites.ok_or_else(too_old)?, &site.to_row(Version::default()))
+    }
+
+    /// States the witnesses of a network that begins with so many `validators`. An empty list needs no row.
+    pub fn add_witnesses(&mut self, list: &WitnessList, validators: usize) -> Result<(), StateBuilderError> {
+        if list.keys.is_empty() {
+            return Ok(());
+        } else if let Some(key) = list.keys.iter().find(|key| key.is_weak()) {
+            return Err(StateBuilderError::Rule(format!("the witness's key {key} is one that anyone could sign for")));
+        }
+        let too_old = || StateBuilderError::Rule("a list of witnesses needs version 4 of the rules".into());
+        let table = self.schema.witnesses.ok_or_else(too_old)?;
+        list.check().and_then(|()| list.check_bound(validators))?;
+        list.with_row(Version::default(), |row| self.add_new(table, row))
     }
 
     /// `values` are the declared columns. Rules between rows are checked by [`Self::finish`].

@@ -3,7 +3,7 @@
 use crate::price::Price;
 use troth_model::{
     Catalogue, Era, Index, MaterializedView, RuleKind, Table, TableId, TrieId,
-    system::{approvals, capacity, epochs, jobs, key_scopes, members, proposals, quotas, servers, sites},
+    system::{approvals, capacity, epochs, jobs, key_scopes, members, proposals, quotas, servers, sites, witnesses},
 };
 use troth_trie::{Shape, StoreError};
 
@@ -31,6 +31,8 @@ pub struct Schema {
     pub capacity: Option<TableId>,
     /// `None` before rules 4.
     pub sites: Option<TableId>,
+    /// `None` before rules 4.
+    pub witnesses: Option<TableId>,
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +82,7 @@ impl Schema {
             jobs,
             capacity: governance_table(&catalogue, capacity::NAME),
             sites: governance_table(&catalogue, sites::NAME),
+            witnesses: governance_table(&catalogue, witnesses::NAME),
             quotas,
             key_scopes,
             governance,

@@ -96,5 +96,6 @@ pub use transaction::{
     servers::{Announcement, EpochChange, ServerRecord},
     signer::Signer,
     site::Site,
+    witness_list::WitnessList,
 };
 pub use wire::Malformed;

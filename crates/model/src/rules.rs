@@ -74,6 +74,8 @@ pub struct Rules {
     pub has_sites: bool,
     /// Whether a table may have materialized views. See [`crate::MaterializedView`].
     pub has_materialized_views: bool,
+    /// Whether the members can agree on a [`crate::WitnessList`].
+    pub lists_witnesses: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -131,6 +133,7 @@ impl Rules {
         has_capacity: false,
         has_sites: false,
         has_materialized_views: false,
+        lists_witnesses: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -189,6 +192,7 @@ impl Rules {
         has_capacity: true,
         has_sites: true,
         has_materialized_views: true,
+        lists_witnesses: true,
         ..*Self::V3
     };
 
@@ -207,6 +211,7 @@ impl Rules {
             && self.has_capacity
             && self.has_sites
             && self.has_materialized_views
+            && self.lists_witnesses
     }
 
     /// The alphabet of the constraints and views that are declared under these rules.

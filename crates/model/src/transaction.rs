@@ -13,6 +13,7 @@ pub(crate) mod scope;
 pub(crate) mod servers;
 pub(crate) mod signer;
 pub(crate) mod site;
+pub(crate) mod witness_list;
 
 use crate::{
     ColumnId, Condition, Consent, Domain, Expression, Governance, Guard, Hash, History, KeyScope, Malformed, PublicKey,
@@ -181,6 +182,11 @@ impl SignedTransaction {
                 if !rules.has_sites && changes.iter().any(|change| change.site().is_some()) =>
             {
                 Err(Malformed("transaction: SITE needs version 4 of the rules"))
+            }
+            Statement::Govern(Governance::Propose { changes, .. })
+                if !rules.lists_witnesses && changes.iter().any(|change| change.witnesses().is_some()) =>
+            {
+                Err(Malformed("transaction: SET WITNESSES needs version 4 of the rules"))
             }
             Statement::Govern(_) | Statement::SetScope { .. } if !rules.has_governance => {
                 Err(Malformed("transaction: PROPOSE, APPROVE, ENACT and scopes of keys need version 2 of the rules"))

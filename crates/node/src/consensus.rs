@@ -292,7 +292,7 @@ impl ConsensusContext {
             status: status.clone(),
         };
 
-        let (for_rejoin, to_engines) = (fence.clone(), certificates.0.clone());
+        let (for_rejoin, to_engines, releases) = (fence.clone(), certificates.0.clone(), veto.releases());
         let ((decide, decision), mut consensus_context, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
             let Ok(decision) = decision.await else { return };
@@ -333,6 +333,7 @@ impl ConsensusContext {
                 scheme: consensus_context.scheme.clone().open_above(0),
                 me: Participant::new(consensus_context.number.into()),
                 rule,
+                releases,
                 silent_through,
                 vote_tracker: vote_tracker.clone(),
                 promises,

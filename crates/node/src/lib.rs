@@ -40,6 +40,7 @@ pub mod ordering;
 mod p2p;
 mod refusal;
 pub mod relay;
+pub mod release;
 pub mod restart_block;
 mod routes;
 pub mod runtime;

@@ -16,6 +16,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use troth_model::{Header, Malformed, Timestamp, wire};
 use troth_verify::Validators;
 
+use crate::release::Testimonies;
+
 /// How long a suspect listens for witnesses if the chain needs it. A witness calls twice a second while the chain is halted.
 pub const LISTENING_TIME: Duration = Duration::from_secs(5);
 /// No block that was lost before a validator's start is dated this long after it, unless clocks were wrong.
@@ -83,6 +85,8 @@ pub struct Veto {
     restarted_at: Option<Timestamp>,
     /// What each peer has said of that.
     peers_restarted_at: BTreeMap<u32, Timestamp>,
+    /// What listed witnesses have said, once the validator has drawn a nonce for them.
+    pub(crate) testimonies: Option<Testimonies>,
 }
 
 /// The veto of the epoch that a validator is in, for all who bring evidence. A mirror has none.
@@ -116,7 +120,15 @@ impl VetoRecord {
 
 impl Veto {
     pub fn new(epoch: u64, faults: usize, started_at: Timestamp) -> Self {
-        Self { epoch, faults, started_at, objection: None, restarted_at: None, peers_restarted_at: BTreeMap::new() }
+        Self {
+            epoch,
+            faults,
+            started_at,
+            objection: None,
+            restarted_at: None,
+            peers_restarted_at: BTreeMap::new(),
+            testimonies: None,
+        }
     }
 
     /// Whether `evidence` would count if its certificate were genuine. This is cheap, so it comes before any signature's check.
@@ -188,6 +200,11 @@ impl SharedVeto {
     /// The epoch whose certificates it can check.
     pub fn epoch(&self) -> Option<u64> {
         self.0.lock().as_ref().map(|(veto, _)| veto.epoch)
+    }
+
+    /// Gives `act` the testimonies of listed witnesses, if a validator takes any yet.
+    pub fn with_testimonies<T>(&self, act: impl FnOnce(&mut Testimonies) -> T) -> Option<T> {
+        self.0.lock().as_mut()?.0.testimonies.as_mut().map(act)
     }
 
     /// Whether [`Self::show`] would have to check signatures.

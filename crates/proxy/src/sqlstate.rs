@@ -67,6 +67,8 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::NoGovernance => "0A000",
         Reason::InvalidTitle { .. }
         | Reason::InvalidSite { .. }
+        | Reason::InvalidWitnesses { .. }
+        | Reason::WitnessBound { .. }
         | Reason::WrongChangeCount { .. }
         | Reason::MemberNamedTwice { .. }
         | Reason::InvalidQuota { .. } => "22023",
@@ -77,6 +79,7 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         | Reason::AlreadyEnacted { .. }
         | Reason::ProposalSuperseded { .. }
         | Reason::SiteHasChanged { .. }
+        | Reason::WitnessesHaveChanged
         | Reason::CapacityHasChanged => "55000",
         Reason::ProposalTooLarge { .. } | Reason::SchemaTooLarge => "54000",
         Reason::SchemaHasChanged => "55000",

@@ -279,6 +279,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(followers::epochs))
         .routes(routes!(peers::peers))
         .routes(routes!(witnesses::witness))
+        .routes(routes!(witnesses::testify))
         .routes(routes!(followers::time))
         .routes(routes!(followers::anchor))
         .routes(routes!(chunks::chunk))

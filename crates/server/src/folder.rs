@@ -12,6 +12,7 @@
 //! restart         the time of its operator's word, while it calls for a new history
 //! executed        the newest block that it has executed, by which a state sync notices a fork
 //! witnessed       the newest certified header that a mirror or a witness has seen, with which it vetoes a rollback
+//! watched         the newest that a witness with a key got while the chain ran, which shows until when it was watching
 //! data/network-ID an empty file that names the network, as another does in data/log/
 //! data/state/     the tries
 //! data/log/       the engine's blocks, certificates and votes
@@ -44,6 +45,7 @@ pub const VOTED: &str = "voted";
 pub const RESTART: &str = "restart";
 pub const EXECUTED: &str = "executed";
 pub const WITNESSED: &str = "witnessed";
+pub const WATCHED: &str = "watched";
 pub const DATA: &str = "data";
 pub const STATE: &str = "data/state";
 pub const LOG: &str = "data/log";

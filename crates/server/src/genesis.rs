@@ -21,6 +21,7 @@ use std::{
 use troth_database::StateBuilder;
 use troth_model::{
     Catalogue, Committee, Genesis, Hash, Network, PublicKey, Publisher, SecretKey, ServerAddress, Site, Timestamp,
+    WitnessList,
 };
 use troth_trie::DiskStore;
 
@@ -60,6 +61,7 @@ pub struct Extras {
     pub publishers: Vec<String>,
     /// The site of each server, in the order of their addresses.
     pub sites: Vec<Option<String>>,
+    pub witnesses: WitnessList,
 }
 
 /// Where others reach one server. Each is `HOST:PORT`, and the host may be a name.
@@ -97,7 +99,9 @@ pub fn found_with<E: From<Error>>(
     let draft = Draft::of(dir)?;
     let sites = committee.0.iter().zip(&extras.sites);
     let tries = first_state(&draft, &plan, |genesis| {
-        add_sites(genesis, sites).map_err(E::from).and_then(|()| first_rows(genesis))
+        add_sites(genesis, sites)?;
+        genesis.add_witnesses(&extras.witnesses, committee.0.len()).map_err(Error::from)?;
+        first_rows(genesis)
     })?;
     let time = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default());
     let founding = Genesis { time, committee, catalogue: plan.catalogue.hash(), tries };

@@ -3,8 +3,10 @@
 //! It makes only outgoing calls, and one kind of call both shows its header and fetches a later one. While new headers come, a
 //! witness calls a few validators a second, in turn, and a mirror calls none, since it has its own. Once they stop, either calls
 //! all validators twice a second. Calls overlap, so one that hangs at a machine without power delays no later one.
+//! A witness that has a key also answers each halted validator's nonce with a testimony.
 
 mod header_file;
+mod testifier;
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use std::{convert::Infallible, fmt, fs, path::Path, pin::pin, sync::Arc, time::Duration};
@@ -13,14 +15,19 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 use troth_client::{Call, Servers};
-use troth_model::{Network, wire};
+use troth_model::{Network, SecretKey, wire};
 use troth_node::{Service, history::FinalBlock, veto::Evidence};
 
 use crate::{
-    Error, api::WitnessReply, folder::cannot, lifecycle::supervisor::until_stopped, membership::roster::Roster,
+    Error,
+    api::WitnessReply,
+    folder::{WITNESSED, cannot},
+    lifecycle::supervisor::until_stopped,
+    membership::roster::Roster,
     vote_record::Claim,
 };
 use header_file::HeaderFile;
+use testifier::Testifier;
 
 const TICK: Duration = Duration::from_millis(500);
 /// A witness that has had no new header for this long takes the chain to be halted.
@@ -38,6 +45,7 @@ const LOG_EVERY: Duration = Duration::from_secs(15);
 pub struct Witness {
     roster: Roster,
     file: HeaderFile,
+    testifier: Option<Testifier>,
     /// What it calls itself if it is a mirror, which has the blocks of its header too.
     mirror: Option<String>,
     newest: Option<Evidence>,
@@ -62,11 +70,17 @@ struct Callees {
 type Exchange = BoxFuture<'static, Option<(String, WitnessReply)>>;
 
 /// Runs a witness in `dir` until `stop` is ready. It must not be called from an async task.
-pub fn run_witness(dir: &Path, network: &Network, stop: impl Future<Output = ()>) -> Result<(), Error> {
+pub fn run_witness(
+    dir: &Path,
+    network: &Network,
+    key: Option<SecretKey>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
     fs::create_dir_all(dir).map_err(cannot("create", dir))?;
     let _claim = Claim::take(dir)?;
     let roster = Roster::open(dir, network)?;
-    let witness = Witness::open(dir, roster.clone())?;
+    let testifier = key.map(|key| Testifier::open(dir, network.id, key)).transpose()?;
+    let witness = Witness { testifier, ..Witness::open(dir, roster.clone())? };
     let later_epoch = witness.later_epoch.clone();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     tracing::info!("started");
@@ -98,10 +112,11 @@ async fn follow_committee(roster: &Roster, later_epoch: &Notify) -> Result<Infal
 
 impl Witness {
     pub fn open(dir: &Path, roster: Roster) -> Result<Self, Error> {
-        let (file, newest) = HeaderFile::open(dir, roster.trust().id())?;
+        let (file, newest) = HeaderFile::open(dir, WITNESSED, roster.trust().id())?;
         Ok(Self {
             roster,
             file,
+            testifier: None,
             mirror: None,
             newest,
             news_at: None,
@@ -126,7 +141,11 @@ impl Witness {
                 biased;
                 _ = ticks.tick() => tick = (tick + 1) % TICKS_WHILE_RUNNING,
                 Some(ended) = exchanges.next() => {
-                    ended.into_iter().for_each(|(url, reply)| self.hear(&mut callees, &url, reply));
+                    if let Some((url, reply)) = ended {
+                        let nonce = reply.nonce;
+                        self.hear(&mut callees, &url, reply);
+                        exchanges.extend(nonce.and_then(|nonce| self.testify(&callees, &url, nonce)));
+                    }
                     continue;
                 }
             }
@@ -138,9 +157,7 @@ impl Witness {
             }
             let called = self.whom_to_call(&mut callees, tick);
             exchanges.extend(called.into_iter().map(|server| self.call(&callees, server)));
-            if let Some(newest) = &self.newest
-                && let Err(failure) = self.file.keep(newest).await
-            {
+            if let Err(failure) = self.save().await {
                 self.warn(format_args!("this witness would forget its header at a restart: {failure}"));
             }
             if mirror.is_none() && self.news_at.unwrap_or(began).elapsed() > LOG_EVERY {
@@ -148,6 +165,15 @@ impl Witness {
                     "this witness gets no new header. The chain has halted, or is out of its reach"
                 ));
             }
+        }
+    }
+
+    async fn save(&mut self) -> Result<(), Error> {
+        let Some(newest) = &self.newest else { return Ok(()) };
+        self.file.keep(newest).await?;
+        match &mut self.testifier {
+            Some(testifier) => testifier.save().await,
+            None => Ok(()),
         }
     }
 
@@ -182,6 +208,16 @@ impl Witness {
         exchange.boxed()
     }
 
+    fn testify(&self, callees: &Callees, url: &str, nonce: u64) -> Option<Exchange> {
+        let testimony = self.testifier.as_ref()?.testify(nonce, self.newest.as_ref()?)?;
+        let (server, servers) = (callees.servers.urls().position(|known| known == url)?, callees.servers.clone());
+        let call = Call {
+            bytes_max: Evidence::BYTES_MAX,
+            ..Call::new(server, "/v1/testimony".into(), wire::encode(&testimony))
+        };
+        Some(async move { timeout(CALL_TIME_MAX, servers.send(call)).await }.map(|_| None).boxed())
+    }
+
     fn hear(&mut self, callees: &mut Callees, url: &str, reply: WitnessReply) {
         let trust = self.roster.trust();
         if let Some(server) = callees.servers.urls().position(|known| known == url) {
@@ -201,6 +237,9 @@ impl Witness {
         if offered.header.epoch > trust.epoch() {
             self.later_epoch.notify_one();
         } else if trust.certify(offered.header.clone(), &offered.certificate).is_ok() {
+            if let Some(testifier) = self.testifier.as_mut().filter(|_| reply.is_running) {
+                testifier.watch(&offered);
+            }
             self.take(offered);
         }
     }

@@ -15,7 +15,7 @@ impl Setup {
     /// of 45 would keep a storm's slowest machines busy for over a minute.
     pub(crate) fn governed(servers: usize, spares: usize, rules: &'static Rules) -> Self {
         let quota = Quota { bytes: 1 << 40, bytes_per_day: 1 << 30 };
-        Self { servers, spares, load_members: 3, quota: Some(quota), rules: Some(rules) }
+        Self { servers, spares, load_members: 3, quota: Some(quota), rules: Some(rules), lists_witnesses: false }
     }
 }
 
@@ -32,6 +32,12 @@ impl Simulation {
             Setup::governed(servers, spares, rules),
             story,
         )
+    }
+
+    /// Like [`Self::run_unstarted`], on a network whose genesis lists three witnesses.
+    pub fn run_with_listed_witnesses<T>(seed: u64, servers: usize, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
+        let setup = Setup { lists_witnesses: true, ..Setup::governed(servers, 0, Rules::NEWEST) };
+        Self::found_and_run(deterministic::Config::new().with_seed(seed), setup, story)
     }
 
     /// The numbers of the validators of an epoch that some server has reached.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use troth_database::{Quota, StateBuilder};
 use troth_model::{
     Catalogue, Column, ColumnId, Committee, Comparison, Condition, Genesis, Network, Rules, SecretKey,
-    SignedTransaction, Statement, Table, TableId, Timestamp, Transaction, Type, system,
+    SignedTransaction, Statement, Table, TableId, Timestamp, Transaction, Type, WitnessList, system,
 };
 use troth_trie::MemoryStore;
 
@@ -24,12 +24,18 @@ pub struct Setup {
     pub quota: Option<Quota>,
     /// If it is set, the network has all the system tables of those rules, and needs a quota.
     pub rules: Option<&'static Rules>,
+    /// Whether the genesis lists the keys of [`witness_keys`]. That needs `rules`.
+    pub lists_witnesses: bool,
 }
 
 impl Setup {
     pub fn plain(servers: usize) -> Self {
-        Self { servers, spares: 0, load_members: MEMBERS, quota: None, rules: None }
+        Self { servers, spares: 0, load_members: MEMBERS, quota: None, rules: None, lists_witnesses: false }
     }
+}
+
+pub fn witness_keys() -> [SecretKey; 3] {
+    [201, 202, 203].map(|seed| SecretKey::from_seed([seed; 32]))
 }
 
 pub struct Founded {
@@ -44,7 +50,10 @@ pub struct Founded {
 }
 
 impl Founded {
-    pub fn new(Setup { servers, spares, load_members, quota, rules }: Setup, random: &mut impl rand::Rng) -> Self {
+    pub fn new(
+        Setup { servers, spares, load_members, quota, rules, lists_witnesses }: Setup,
+        random: &mut impl rand::Rng,
+    ) -> Self {
         let member = SecretKey::from_seed(random.random());
         let mut server_keys: Vec<_> = (0..servers + spares).map(|_| SecretKey::from_seed(random.random())).collect();
         server_keys.sort_by_key(SecretKey::public);
@@ -70,6 +79,10 @@ impl Founded {
         Ballast::add_members(&mut genesis, load_members);
         if let Some(quota) = quota {
             genesis.add_quotas(|_| quota).expect("the quota is above 0");
+        }
+        if lists_witnesses {
+            let list = WitnessList::widest(witness_keys().iter().map(SecretKey::public).collect(), servers);
+            genesis.add_witnesses(&list, servers).expect("there are enough validators");
         }
         let founding = Genesis {
             time: Timestamp(0),

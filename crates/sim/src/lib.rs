@@ -38,8 +38,8 @@ pub use memory::{crashes_reboot, with_reboots};
 pub use network::NetworkFault;
 pub use speed::Speed;
 pub use storm::{
-    Age, Counts, RestartRule, Veto, storm, storm_at_age, storm_beside_witnesses, storm_of_absences, storm_of_changes,
-    storm_of_lost_disks, storm_of_noticed_restores, storm_of_rollbacks,
+    Age, Counts, Outage, RestartRule, Veto, storm, storm_at_age, storm_beside_witnesses, storm_of_absences,
+    storm_of_changes, storm_of_lost_disks, storm_of_noticed_restores, storm_of_rollbacks, storm_with_listed_witnesses,
 };
 pub use watch::{LastVote, Violation};
 pub use witness::Witness;

@@ -12,13 +12,14 @@ mod changes;
 mod clocks;
 mod faults;
 mod record;
+mod releases;
 mod rollbacks;
 mod witnesses;
 
 use rand::{RngExt, seq::IndexedRandom};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use troth_model::{Hash, Height, Rules, Timestamp};
-use troth_node::{Error, Limits, Newest};
+use troth_node::{Error, Limits, Newest, release::RELEASE_AFTER};
 use troth_trie::StoreError;
 
 use super::{
@@ -30,6 +31,8 @@ pub use absences::storm_of_absences;
 use changes::Changes;
 use clocks::Machines;
 use record::Record;
+pub use releases::Outage;
+use releases::Releases;
 pub use rollbacks::RestartRule;
 pub use witnesses::Veto;
 use witnesses::Witnesses;
@@ -62,6 +65,7 @@ struct Storm<'a> {
     costly: Option<(Weight, i64)>,
     changes: Option<Changes>,
     witnesses: Option<Witnesses>,
+    releases: Option<Releases>,
 }
 
 /// How long the network has run when a storm of lost disks begins.
@@ -86,6 +90,8 @@ enum Losses {
     Rollbacks(RestartRule),
     /// See [`witnesses`].
     WitnessedRollbacks(Veto),
+    /// See [`releases`].
+    ListedWitnesses(Outage),
 }
 
 /// What the storm knows of one server.
@@ -143,6 +149,13 @@ pub fn storm_beside_witnesses(seed: u64, servers: usize, veto: Veto) -> (Counts,
     run_with_rollbacks(seed, servers, Losses::WitnessedRollbacks(veto))
 }
 
+/// The same as [`storm_of_rollbacks`], but up to the lower bound of a list of witnesses, which can end a wait.
+pub fn storm_with_listed_witnesses(seed: u64, servers: usize, outage: Outage) -> (Counts, Hash) {
+    let spares = if seed % 3 == 2 { changes::SPARES } else { 0 };
+    let setup = Setup { lists_witnesses: true, ..Setup::governed(servers, spares, Rules::NEWEST) };
+    run(seed, setup, Losses::ListedWitnesses(outage), Some(NetworkFault::TraitorsPassForWhole), None)
+}
+
 fn run_with_rollbacks(seed: u64, servers: usize, losses: Losses) -> (Counts, Hash) {
     let setup =
         if seed % 3 == 2 { Setup::governed(servers, changes::SPARES, Rules::NEWEST) } else { Setup::plain(servers) };
@@ -161,7 +174,7 @@ fn run(
     network_fault: Option<NetworkFault>,
     age: Option<Age>,
 ) -> (Counts, Hash) {
-    let patience = if age == Some(Age::Old) { 5 * PATIENCE } else { PATIENCE };
+    let patience = if age == Some(Age::Old) || setup.lists_witnesses { 5 * PATIENCE } else { PATIENCE };
     Simulation::run_for(patience, seed, setup, async |simulation| {
         simulation.meddle(network_fault);
         let conditions = (0..setup.servers + setup.spares)
@@ -177,9 +190,14 @@ fn run(
             costly: None,
             changes: (setup.spares > 0).then(Changes::default),
             witnesses: if let Losses::WitnessedRollbacks(veto) = losses { Some(Witnesses::new(veto)) } else { None },
+            releases: if let Losses::ListedWitnesses(outage) = losses { Some(Releases::new(outage)) } else { None },
         };
         storm.begin(seed as usize).await;
         storm.rage().await;
+        if storm.releases.is_some() {
+            storm.stage_an_outage().await;
+            storm.rage().await;
+        }
         if storm.may_fork() {
             return (storm.counts, Hash([0; 32]));
         }
@@ -261,6 +279,8 @@ impl Storm<'_> {
         }
         let end = self.simulation.now().after(if self.witnesses.is_some() {
             3 * STORM
+        } else if self.releases.is_some() {
+            STORM
         } else if self.changes.is_some() || self.rolls_back_many() {
             2 * STORM
         } else {
@@ -329,7 +349,7 @@ impl Storm<'_> {
         // The last change of epoch counts towards the time to recover.
         let healed = if self.changes.is_some() { faults_ended } else { self.simulation.now() };
         let honest = self.honest();
-        let recovery_max = if self.age == Some(Age::Old) { OLD_RECOVERY_MAX } else { RECOVERY_MAX };
+        let recovery_max = self.recovery_max();
         let mut waiting =
             Vec::from_iter(honest.iter().map(|&server| (server, self.simulation.last_vote(server), None)));
         // A server whose disk was full may still stop for that at its next save. Only what it does after a save or a start counts.
@@ -358,6 +378,15 @@ impl Storm<'_> {
         let seconds = self.simulation.now().since(healed).as_secs() / 5 * 5 + 5;
         self.count(format!("recovered within {seconds:2} s"));
         true
+    }
+
+    /// Witnesses end a wait for a silent liar, and the recovery then begins only with their release.
+    fn recovery_max(&self) -> Duration {
+        match (self.age, &self.releases) {
+            (Some(Age::Old), _) => OLD_RECOVERY_MAX,
+            (_, Some(_)) => RELEASE_AFTER + RECOVERY_MAX,
+            _ => RECOVERY_MAX,
+        }
     }
 
     /// Returns `None` too for a server that is not running, since its next start opens the store afresh.
@@ -461,6 +490,7 @@ impl Storm<'_> {
         }
         Box::pin(self.keep_changing()).await;
         self.let_witnesses_call();
+        self.let_witnesses_testify();
         if !self.may_fork() {
             assert_eq!(self.simulation.violations(), [], "an honest server signed what it must not");
         }

@@ -1,15 +1,19 @@
 //! Witnesses, which reach the nodes directly. The calls of a real one are tested with real processes.
 
 use rand::{RngExt, seq::IndexedRandom};
-use troth_model::{Header, Height};
-use troth_node::veto::Evidence;
+use troth_model::{Header, Height, Timestamp};
+use troth_node::{
+    release::{Seen, Testimony, is_live},
+    veto::Evidence,
+};
 
-use crate::Simulation;
+use crate::{Simulation, founding::witness_keys};
 
 /// It keeps every header that it has seen, so that it can also lie with old ones.
 #[derive(Default)]
 pub struct Witness {
     seen: Vec<Evidence>,
+    watched: Timestamp,
 }
 
 impl Witness {
@@ -22,7 +26,26 @@ impl Witness {
         for service in (0..simulation.machines.len()).filter_map(|server| simulation.running(server)) {
             let newest = service.states.certified().ok();
             let later = newest.filter(|newest| self.newest().is_none_or(|own| own.time < newest.header.time));
+            if service.states.newest().is_ok()
+                && let Some(live) = later.as_ref().filter(|later| is_live(later.header.time, simulation.now()))
+            {
+                self.watched = live.header.time;
+            }
             self.seen.extend(later.map(|newest| newest.evidence()));
+        }
+    }
+
+    /// Tells a server the truth, as the listed witness with this `number`.
+    pub fn testify(&self, simulation: &Simulation, number: usize, server: usize) {
+        if let Some(newest) = self.newest() {
+            testify(simulation, number, server, Seen { newest: newest.time, watched: self.watched });
+        }
+    }
+
+    /// Tells a server that the chain ended just where that server's disk does.
+    pub fn testify_falsely(simulation: &Simulation, number: usize, server: usize) {
+        if let Some(reached) = simulation.running(server).map(|service| service.veto_context().reached().time) {
+            testify(simulation, number, server, Seen { newest: reached, watched: reached });
         }
     }
 
@@ -51,5 +74,14 @@ impl Witness {
             }
         }
         service.veto_context().show_evidence(evidence);
+    }
+}
+
+/// A real validator names its nonce only in a halt. This one is told whenever it abstains, which can only release it sooner.
+fn testify(simulation: &Simulation, number: usize, server: usize, seen: Seen) {
+    let Some(service) = simulation.running(server).filter(|service| service.status.is_sitting_out()) else { return };
+    if let Some(nonce) = service.veto.with_testimonies(|heard| heard.nonce()) {
+        let testimony = Testimony::sign(simulation.network().id, &witness_keys()[number], nonce, seen);
+        service.veto_context().hear_testimony(&testimony);
     }
 }

@@ -68,7 +68,10 @@ pub fn run(
         source,
     };
     if parties.is_some() || !hosts.is_empty() {
-        return init(Init { dir, parties, servers: hosts, publishers: Vec::new(), tls: false, contents }, interrupt);
+        return init(
+            Init { dir, parties, servers: hosts, publishers: Vec::new(), witnesses: Vec::new(), tls: false, contents },
+            interrupt,
+        );
     }
     let (servers, _) = local::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), 0)?;
     let network = found(&dir, servers, &Extras::default(), &contents, 0, interrupt)?;

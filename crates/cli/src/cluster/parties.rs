@@ -1,6 +1,6 @@
 //! Founding from public keys: `troth cluster init --parties`, `troth cluster join` and `troth cluster check`.
 
-use super::{Contents, addresses, publish, warn_of_sites, with_notice};
+use super::{Contents, addresses, publish, state_bound, warn_of_sites, with_notice};
 use crate::{Interrupt, files, job, show};
 use anyhow::{Context, Result, bail, ensure};
 use std::{
@@ -16,7 +16,7 @@ use troth_model::{Catalogue, Datum, Network, PublicKey, Publisher, Rules, Site};
 use troth_server::{Agreement, Parties, Validator};
 
 pub const HELP: &str = "The parties' public keys, on lines of the forms `server [https://]HOST[:PORT] KEY [SITE]`, `member N KEY`, \
-    `publisher HOST[:PORT] KEY` and `tls-root FILE`. Members are listed in order, from 0";
+    `publisher HOST[:PORT] KEY`, `witness KEY` and `tls-root FILE`. Members are listed in order, from 0";
 
 #[derive(clap::Args)]
 pub struct Join {
@@ -226,6 +226,7 @@ fn read(path: &Path, catalogue: Catalogue, contents: &Contents) -> Result<Partie
         members: Vec::new(),
         tls_roots: Vec::new(),
         publishers: Vec::new(),
+        witnesses: Vec::new(),
     };
     for (number, line) in (1..).zip(files::text(path)?.lines()) {
         read_line(line, path, &mut agreement).with_context(|| format!("{}, line {number}", path.display()))?;
@@ -236,6 +237,7 @@ fn read(path: &Path, catalogue: Catalogue, contents: &Contents) -> Result<Partie
     if parties.agreement().catalogue.rules().has_sites {
         warn_of_sites(parties.agreement().servers.iter().map(|server| &server.site));
     }
+    state_bound(&parties.witnesses(), parties.agreement().servers.len());
     Ok(parties)
 }
 
@@ -259,6 +261,7 @@ fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
             let url = format!("http://{}", publish::address(address)?);
             agreement.publishers.push(Publisher { key: public_key(key)?, url, file_url: None });
         }
+        ["witness", key] => agreement.witnesses.push(public_key(key)?),
         ["tls-root", file] => {
             let pem = files::text(&path.with_file_name(file))?;
             // All of the file goes into network.json, which is public.
@@ -268,7 +271,7 @@ fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
             agreement.tls_roots.push(pem);
         }
         _ => bail!(
-            "write `server HOST[:PORT] KEY [SITE]`, `member N KEY`, `publisher HOST[:PORT] KEY` or `tls-root FILE`"
+            "write `server HOST[:PORT] KEY [SITE]`, `member N KEY`, `publisher HOST[:PORT] KEY`, `witness KEY` or `tls-root FILE`"
         ),
     }
     Ok(())

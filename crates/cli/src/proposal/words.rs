@@ -7,7 +7,7 @@ use crate::{
 };
 use troth_model::{
     Catalogue, Change, Column, ColumnId, EpochChange, Era, Hash, Index, Proposal, Quota, RuleKind, SchemaChange,
-    SchemaEdit, Table, TableId, Type, time,
+    SchemaEdit, Table, TableId, Type, WitnessList, time,
 };
 use troth_sql::{quoted_name, spell};
 
@@ -43,12 +43,25 @@ fn change(change: &Change, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<S
         Change::SetSite(site) => {
             format!("State that the server with the key {} is in the site {:?}.", site.server, inert(&site.name))
         }
+        Change::SetWitnesses(list) => witnesses(list),
         Change::SetCapacity(capacity) => {
             format!(
                 "State that every server keeps {capacity} free for the members' writes. Their quotas must fit in that."
             )
         }
     }]
+}
+
+fn witnesses(WitnessList { keys, tolerated }: &WitnessList) -> String {
+    if keys.is_empty() {
+        return "Rely on no witness. After a power cut, the validators wait for each absent one or for their operators.".into();
+    }
+    format!(
+        "Let rebooted validators go on without absent ones once over half of these witnesses show no later block. If those fail \
+         too, the chain is then only sure to bear {tolerated} rolled-back disks and lying validators together, and no longer all \
+         that are fewer than a quorum.{}",
+        String::from_iter(keys.iter().map(|key| format!("\nWitness {key}")))
+    )
 }
 
 fn epoch(EpochChange { added, dropped, rules }: &EpochChange) -> Vec<String> {

@@ -3,7 +3,9 @@
 //! An approval is stored with the key that gave it, and counts only while that key is a member's own. So replacing a stolen
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
-use super::{Failure, Signer, capacity, jobs, keys, members, notices, servers, sites, tables::Tables, votes};
+use super::{
+    Failure, Signer, capacity, jobs, keys, members, notices, servers, sites, tables::Tables, votes, witnesses,
+};
 use crate::{State, price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
 use troth_model::{
@@ -61,6 +63,7 @@ pub fn run(
             capacity::check(tables, changes, tables.version(), catalogue.as_ref())?;
             changes.iter().filter_map(Change::epoch).try_for_each(|change| servers::propose(tables, change))?;
             sites::check(tables, changes, tables.version())?;
+            witnesses::check(tables, changes, tables.version())?;
             let proposal = Proposal {
                 transaction: transaction.id().hash,
                 member: signer.member,
@@ -136,6 +139,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     let mut catalogue = catalogue_after(tables, &proposal.changes)?;
     capacity::check(tables, &proposal.changes, members::since(&row)?, catalogue.as_ref())?;
     sites::check(tables, &proposal.changes, members::since(&row)?)?;
+    witnesses::check(tables, &proposal.changes, members::since(&row)?)?;
 
     let mut found = 0;
     let of_proposal = Condition::equal(approvals::PROPOSAL, Value::Bytes(id.0.to_vec()));
@@ -164,6 +168,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     proposal.changes.iter().try_for_each(|change| members::apply(tables, ids, id, change))?;
     capacity::apply(tables, &proposal.changes)?;
     sites::apply(tables, &proposal.changes)?;
+    witnesses::apply(tables, &proposal.changes)?;
     if let Some((change, after)) = proposal.changes.iter().find_map(Change::schema).zip(catalogue.as_ref()) {
         jobs::follow(tables, change, after)?;
     }

@@ -130,6 +130,22 @@ pub mod sites {
     }
 }
 
+/// At most one row, with the [`crate::WitnessList`] that the genesis or a proposal has stated.
+pub mod witnesses {
+    use crate::{Column, ColumnId, Table, Type};
+    pub const NAME: &str = "troth_witnesses";
+    pub const TOLERATED: ColumnId = ColumnId(2);
+    /// The witnesses' keys, one after another.
+    pub const KEYS: ColumnId = ColumnId(3);
+
+    pub(super) fn table() -> Table {
+        let columns = [Column::required("tolerated", Type::Integer), Column::required("keys", Type::Bytes)];
+        let mut table = super::table("witnesses", columns);
+        table.set_primary_key(&[TOLERATED], &[]);
+        table
+    }
+}
+
 /// One row for each present member. A dropped member's row is in the history.
 pub mod members {
     use crate::ColumnId;
@@ -297,6 +313,9 @@ pub(super) fn add_newer(tables: &mut Vec<Table>, rules: &Rules) {
     }
     if rules.has_sites && tables.iter().all(|table| table.name != sites::NAME) {
         tables.push(sites::table());
+    }
+    if rules.lists_witnesses && tables.iter().all(|table| table.name != witnesses::NAME) {
+        tables.push(witnesses::table());
     }
 }
 

@@ -6,7 +6,7 @@
 
 use crate::{
     Announcement, Capacity, Domain, EpochChange, Hash, PublicKey, Quota, Reason, Rules, SchemaChange, SchemaEdit,
-    SecretKey, Signature, Site, digest, wire,
+    SecretKey, Signature, Site, WitnessList, digest, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, time::Duration};
@@ -69,6 +69,8 @@ pub enum Change {
     Notice {
         seconds: u16,
     } = 104,
+    /// Replaces the list.
+    SetWitnesses(WitnessList) = 120,
     /// The server must be a validator, or a candidate.
     SetSite(Site) = 136,
 }
@@ -144,7 +146,10 @@ impl Proposal {
             return Err(Reason::EpochHasEnded);
         } else if changes.iter().filter_map(Change::capacity).count() > 1 {
             return Err(Reason::CapacityHasChanged);
+        } else if changes.iter().filter_map(Change::witnesses).count() > 1 {
+            return Err(Reason::WitnessesHaveChanged);
         }
+        changes.iter().filter_map(Change::witnesses).try_for_each(WitnessList::check)?;
         changes.iter().filter_map(Change::epoch).try_for_each(EpochChange::check)?;
         for (n, change) in changes.iter().enumerate() {
             if let Some(site) = change.site() {
@@ -189,6 +194,10 @@ impl Change {
         if let Self::SetSite(site) = self { Some(site) } else { None }
     }
 
+    pub fn witnesses(&self) -> Option<&WitnessList> {
+        if let Self::SetWitnesses(list) = self { Some(list) } else { None }
+    }
+
     fn statement_count(&self) -> usize {
         match self {
             Self::AddMember { .. }
@@ -196,6 +205,7 @@ impl Change {
             | Self::SetQuota { .. }
             | Self::SetCapacity(_)
             | Self::SetSite(_)
+            | Self::SetWitnesses(_)
             | Self::Notice { .. } => 1,
             Self::Schema(change) => change.edits.len(),
             Self::Epoch(change) => change.added.len() + change.dropped.len() + usize::from(change.rules.is_some()),

@@ -210,6 +210,14 @@ pub enum Reason {
     #[error("the capacity is set twice, or has changed since this was proposed; propose it again")]
     CapacityHasChanged = 81,
 
+    #[error("a list of witnesses names at most {limit} keys, each once")]
+    InvalidWitnesses { limit: u32 } = 120,
+    #[error(
+        "a list of witnesses needs at least five validators, and must tolerate over {faults} faults and fewer than {limit}"
+    )]
+    WitnessBound { faults: u32, limit: u32 } = 121,
+    #[error("the witnesses are set twice, or have changed since this was proposed; propose it again")]
+    WitnessesHaveChanged = 122,
     #[error("the name of a site must have from 1 to {limit} bytes, and no NUL")]
     InvalidSite { limit: u32 } = 136,
     #[error("the site of the server {key} has changed since this was proposed; propose it again")]

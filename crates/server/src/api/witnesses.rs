@@ -4,7 +4,7 @@ use axum::{Extension, body::Body, extract::State};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{sync::Arc, time::Duration};
 use troth_model::{Malformed, wire};
-use troth_node::veto::Evidence;
+use troth_node::{release::Testimony, veto::Evidence};
 
 use super::{
     Admission, Api, Refused,
@@ -19,6 +19,10 @@ pub struct WitnessReply {
     pub epoch: Option<u64>,
     pub is_vetoed: bool,
     pub newest: Option<Evidence>,
+    /// Whether the server has just had a new header. One that has restarted in a halt has not.
+    pub is_running: bool,
+    /// What a listed witness is to sign, if the server is a validator whose chain has halted.
+    pub nonce: Option<u64>,
 }
 
 /// A validator that has had a new header within this time is in a running chain, which no witness can stop.
@@ -58,7 +62,37 @@ pub async fn witness(
         epoch: service.veto.epoch(),
         is_vetoed: service.status.vetoed_at().is_some(),
         newest: service.states.certified().ok().map(|newest| newest.evidence()),
+        is_running,
+        nonce: service.veto.with_testimonies(|heard| heard.nonce()).filter(|_| !is_running),
     }))
+}
+
+/// Testify how far the chain had come
+///
+/// Rebooted validators go on without absent ones once over half of the witnesses that the members have listed show no later block.
+/// A testimony of any other key is ignored.
+#[utoipa::path(
+    post,
+    path = "/v1/testimony",
+    request_body(description = "A `Testimony`: section 10 of docs/protocol.md", content = Binary, content_type = BINARY),
+    responses((status = OK, description = "An empty body", body = Binary, content_type = BINARY), Refused)
+)]
+pub async fn testify(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+    body: Body,
+) -> Result<Vec<u8>, Refused> {
+    let body = read(body, Testimony::BYTES_MAX).await?;
+    let testimony: Testimony = wire::decode(&body, Testimony::BYTES_MAX, "testimony of a witness")?;
+    if api.service.veto.with_testimonies(|heard| heard.is_news(&testimony)) == Some(true) {
+        let context = api.service.veto_context();
+        let check = move || {
+            context.hear_testimony(&testimony);
+            Ok(())
+        };
+        api.worker_pools.run_costly(&admission.caller, check).await?;
+    }
+    Ok(Vec::new())
 }
 
 fn decode(body: &[u8]) -> Result<Option<Evidence>, Malformed> {

@@ -12,6 +12,7 @@ use std::{
 use troth_database::StateBuilder;
 use troth_model::{
     Catalogue, Committee, Genesis, Hash, Network, PublicKey, Publisher, SecretKey, ServerAddress, Timestamp,
+    WitnessList,
 };
 
 use super::{Addresses, Draft, add_sites, build_state, parse_addresses, settings};
@@ -35,6 +36,7 @@ pub struct Agreement {
     /// Certificate authorities, in PEM, that clients accept beside the public ones.
     pub tls_roots: Vec<String>,
     pub publishers: Vec<Publisher>,
+    pub witnesses: Vec<PublicKey>,
 }
 
 pub struct Validator {
@@ -58,10 +60,11 @@ impl Parties {
     /// the party that gave it, and a party that gives another's key is caught by the repetition.
     pub fn new(mut agreement: Agreement) -> Result<Self, Error> {
         agreement.servers.sort_by_key(|server| server.key);
+        agreement.witnesses.sort();
         let committee = Committee(agreement.servers.iter().map(|server| server.key).collect());
         let mut seen = BTreeSet::new();
         let publishers = agreement.publishers.iter().map(|publisher| &publisher.key);
-        for &key in committee.0.iter().chain(&agreement.members).chain(publishers) {
+        for &key in committee.0.iter().chain(&agreement.members).chain(publishers).chain(&agreement.witnesses) {
             if key.is_weak() {
                 return Err(Error::WeakKey(key));
             } else if !seen.insert(key) {
@@ -76,6 +79,10 @@ impl Parties {
 
     pub fn agreement(&self) -> &Agreement {
         &self.agreement
+    }
+
+    pub fn witnesses(&self) -> WitnessList {
+        WitnessList::widest(self.agreement.witnesses.clone(), self.committee.0.len())
     }
 
     /// Writes `network.json`, and nothing else, into `dir`, which must be absent or empty.
@@ -145,7 +152,7 @@ impl Parties {
         )?;
         require(given.founding.time <= now().after(AHEAD_MAX), "its date, which is ahead of this machine's clock")?;
         let tries = self.build(dir, scratch, first_rows)?;
-        let part = "the members' keys, their quotas, the capacity, the sites or the first rows (the default quotas of an earlier version were \
+        let part = "the members' keys, their quotas, the capacity, the sites, the witnesses or the first rows (the default quotas of an earlier version were \
                     `--quota 50000 --quota-per-day 1000`)";
         Ok(require(given.founding.tries == tries, part)?)
     }
@@ -160,6 +167,7 @@ impl Parties {
         let Agreement { catalogue, members, servers, .. } = &self.agreement;
         build_state(&dir.join(folder::STATE), scratch, catalogue.clone(), members, |genesis| {
             add_sites(genesis, servers.iter().map(|server| (&server.key, &server.site)))?;
+            genesis.add_witnesses(&self.witnesses(), servers.len()).map_err(Error::from)?;
             first_rows(genesis)
         })
     }

@@ -1,4 +1,4 @@
-//! The file `witnessed`: a version, the network's id, a header with its certificate, and a checksum of those.
+//! The files `witnessed` and `watched`: a version, the network's id, a header with its certificate, and a checksum of those.
 
 use std::{
     fs, io,
@@ -8,17 +8,13 @@ use troth_model::{Hash, Timestamp, wire};
 use troth_node::veto::Evidence;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
-    Error,
-    folder::{WITNESSED, cannot},
-    host::blocking,
-    recovery::state_sync::sync,
-};
+use crate::{Error, folder::cannot, host::blocking, recovery::state_sync::sync};
 
 const FORMAT_VERSION: u8 = 1;
 
 pub struct HeaderFile {
     dir: PathBuf,
+    name: &'static str,
     network: Hash,
     /// The date of the header that it holds.
     date: Option<Timestamp>,
@@ -26,8 +22,8 @@ pub struct HeaderFile {
 
 impl HeaderFile {
     /// Also returns what it holds. A file that is damaged, or is another network's, holds nothing.
-    pub fn open(dir: &Path, network: Hash) -> Result<(Self, Option<Evidence>), Error> {
-        let path = dir.join(WITNESSED);
+    pub fn open(dir: &Path, name: &'static str, network: Hash) -> Result<(Self, Option<Evidence>), Error> {
+        let path = dir.join(name);
         let bytes = match fs::read(&path) {
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => None,
             read => Some(read.map_err(cannot("read", &path))?),
@@ -36,7 +32,11 @@ impl HeaderFile {
         if bytes.is_some() && held.is_none() {
             tracing::warn!("{} is damaged, or is another network's, and will be replaced", path.display());
         }
-        Ok((Self { dir: dir.into(), network, date: held.as_ref().map(|held| held.header.time) }, held))
+        Ok((Self { dir: dir.into(), name, network, date: held.as_ref().map(|held| held.header.time) }, held))
+    }
+
+    pub fn date(&self) -> Option<Timestamp> {
+        self.date
     }
 
     /// Saves `newest` unless the file has it. A power cut leaves either that or the header before.
@@ -46,8 +46,9 @@ impl HeaderFile {
         }
         let (mut bytes, dir) = (wire::encode(&(FORMAT_VERSION, self.network, newest)), self.dir.clone());
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let name = self.name;
         let write = move || {
-            let (path, draft) = (dir.join(WITNESSED), dir.join(WITNESSED).with_extension("draft"));
+            let (path, draft) = (dir.join(name), dir.join(name).with_extension("draft"));
             fs::write(&draft, bytes).map_err(cannot("write", &draft))?;
             sync(&draft)?;
             fs::rename(&draft, path).map_err(cannot("rename", &draft))?;

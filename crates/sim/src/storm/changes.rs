@@ -4,7 +4,7 @@ use rand::RngExt;
 use std::time::Duration;
 use troth_model::{Ending, Receipt, Rules, SignedTransaction, Timestamp};
 
-use super::{RECOVERY_MAX, Storm};
+use super::Storm;
 
 /// How many machines wait to replace a validator.
 pub const SPARES: usize = 3;
@@ -61,10 +61,14 @@ impl Storm<'_> {
             if is_settled && has_proposals && self.honest().into_iter().all(has_arrived) {
                 break;
             }
-            if self.simulation.now().since(healed) >= RECOVERY_MAX && self.waits_for_liars() {
+            if self.simulation.now().since(healed) >= self.recovery_max() && self.waits_for_liars() {
                 return false;
             }
-            assert!(self.simulation.now().since(healed) < RECOVERY_MAX, "the epoch does not end\n{}", self.describe());
+            assert!(
+                self.simulation.now().since(healed) < self.recovery_max(),
+                "the epoch does not end\n{}",
+                self.describe()
+            );
             for server in 0..self.servers.len() {
                 self.start(server).await;
             }
@@ -106,6 +110,11 @@ impl Storm<'_> {
                     changes.unready = changes.newcomer;
                 }
                 changes.send_at = Timestamp(0);
+            }
+            // A halt has outlasted the transaction, so its member signs it again.
+            None if self.newest(server).is_some_and(|newest| newest.header.time > next.id().expiry) => {
+                let statement = next.transaction().statements[0].clone();
+                changes.unsettled[0] = self.simulation.founded.sign(statement, self.simulation.now());
             }
             None if self.simulation.now() >= changes.send_at => {
                 // A server that lags may not know the newcomer's key yet.

@@ -124,7 +124,7 @@ impl Storm<'_> {
             - honest.iter().filter(is_sound).count();
         let faulty_max = match self.losses {
             Losses::Many { whole_min } => self.servers.len() - whole_min,
-            Losses::Unnoticed | Losses::Noticed | Losses::Rollbacks(_) | Losses::WitnessedRollbacks(_) => self.faults(),
+            _ => self.faults(),
         };
         let may_forget = honest.contains(&server) && faulty <= faulty_max;
         let Condition { may_go_back, backup, .. } = &self.servers[server];

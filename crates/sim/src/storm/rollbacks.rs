@@ -19,12 +19,12 @@ pub enum RestartRule {
 
 impl Storm<'_> {
     pub(super) fn rolls_back_many(&self) -> bool {
-        matches!(self.losses, Losses::Rollbacks(_) | Losses::WitnessedRollbacks(_))
+        matches!(self.losses, Losses::Rollbacks(_) | Losses::WitnessedRollbacks(_) | Losses::ListedWitnesses(_))
     }
 
     /// Honest servers then vote twice, and only a fork ends the storm.
     pub(super) fn may_fork(&self) -> bool {
-        self.lacks_restart_rule() || self.lacks_veto()
+        self.lacks_restart_rule() || self.lacks_veto() || self.lacks_sound_witnesses()
     }
 
     pub(super) fn lacks_restart_rule(&self) -> bool {
@@ -35,7 +35,8 @@ impl Storm<'_> {
         let liars = self.liars();
         let mut honest = Vec::from_iter((0..self.servers.len()).filter(|server| !liars.contains(server)));
         honest.shuffle(&mut self.simulation.runtime);
-        honest.truncate(self.simulation.network().founding.committee.quorum() - 1 - liars.len());
+        let bound = self.listed_bound().unwrap_or(self.simulation.network().founding.committee.quorum() - 1);
+        honest.truncate(bound - liars.len());
         println!("the disks of {honest:?} may go back");
         honest.into_iter().for_each(|server| self.servers[server].may_go_back = true);
     }
@@ -137,7 +138,7 @@ impl Storm<'_> {
         self.write_for(duration).await;
     }
 
-    fn liars(&self) -> Vec<usize> {
+    pub(super) fn liars(&self) -> Vec<usize> {
         (0..self.servers.len()).filter(|&server| self.simulation.machines[server].misbehaviour.is_some()).collect()
     }
 }

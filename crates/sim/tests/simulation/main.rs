@@ -17,6 +17,7 @@ mod quotas;
 mod reboots;
 mod rejoining;
 mod relay;
+mod releases;
 mod replay;
 mod restores;
 mod routes;

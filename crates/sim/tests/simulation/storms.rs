@@ -12,8 +12,9 @@ use tracing_subscriber::{
     fmt::{format::Writer, time::FormatTime},
 };
 use troth_sim::{
-    Age, Counts, Misbehaviour, NetworkFault, RestartRule, Veto, storm, storm_at_age, storm_beside_witnesses,
+    Age, Counts, Misbehaviour, NetworkFault, Outage, RestartRule, Veto, storm, storm_at_age, storm_beside_witnesses,
     storm_of_absences, storm_of_changes, storm_of_lost_disks, storm_of_noticed_restores, storm_of_rollbacks,
+    storm_with_listed_witnesses,
 };
 
 const STORMS_AT_ONCE: usize = 8;
@@ -117,6 +118,27 @@ fn beside_witnesses_among_12() {
 }
 
 #[test]
+fn with_listed_witnesses_among_5() {
+    weather("with_listed_witnesses_among_5", 12, |seed| storm_with_listed_witnesses(seed, 5, outage(seed)).0);
+}
+
+/// Only among 3f + 1 does the list's bound exceed what two quorums bear by themselves.
+#[test]
+fn with_listed_witnesses_among_7() {
+    weather("with_listed_witnesses_among_7", 6, |seed| storm_with_listed_witnesses(seed, 7, outage(seed)).0);
+}
+
+#[test]
+fn with_listed_witnesses_among_12() {
+    weather("with_listed_witnesses_among_12", 2, |seed| storm_with_listed_witnesses(seed, 12, outage(seed)).0);
+}
+
+/// The period is prime to those of the numbers and kinds of liars, and of the changes of epoch.
+fn outage(seed: u64) -> Outage {
+    if seed % 11 % 3 == 1 { Outage::BeyondTheBound } else { Outage::WithinTheBound }
+}
+
+#[test]
 fn beside_a_stalling_liar_a_restarted_server_votes_within_5_s_of_its_clocks_correction() {
     storm_of_rollbacks(6987, 4, RestartRule::Kept);
 }
@@ -159,6 +181,11 @@ fn fork_4_servers_without_the_veto() {
 #[test]
 fn fork_12_servers_without_the_veto() {
     assert_forks(|seed| storm_beside_witnesses(seed, 12, Veto::TakenOut).0);
+}
+
+#[test]
+fn fork_5_servers_beyond_the_bound_if_the_listed_witnesses_lie() {
+    assert_forks(|seed| storm_with_listed_witnesses(seed, 5, Outage::BeyondTheBoundAmongLiars).0);
 }
 
 #[test]
@@ -209,6 +236,10 @@ fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
         for what in ["rollbacks beyond the bound", "vetoes", "the witness is absent"] {
             assert!(counts.contains_key(what), "these storms had no {what}");
         }
+    } else if count >= 12 && test.starts_with("with_listed_witnesses") {
+        for what in ["waits that witnesses ended", "waits that went on", "outages beyond the bound"] {
+            assert!(counts.contains_key(what), "these storms had no {what}");
+        }
     } else if count >= 40 {
         let byzantine_nodes = Misbehaviour::ALL.map(|misbehaviour| format!("traitor: {misbehaviour:?}"));
         let others = [
@@ -238,6 +269,6 @@ impl FormatTime for SimulatedTime {
     }
 }
 
-fn setting(name: &str, default: u64) -> u64 {
+pub fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} must be a number")))
 }

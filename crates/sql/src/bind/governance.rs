@@ -24,6 +24,7 @@ impl Binder<'_> {
                 let too_new = |change: &Change| match change {
                     Change::SetCapacity(_) if !rules.has_capacity => Some("this network cannot state a capacity"),
                     Change::SetSite(_) if !rules.has_sites => Some("this network cannot name sites"),
+                    Change::SetWitnesses(_) if !rules.lists_witnesses => Some("this network cannot list witnesses"),
                     _ => None,
                 };
                 if let Some(problem) = others.iter().find_map(too_new) {

@@ -3,7 +3,7 @@
 //! The changes stand between dollar quotes, so that psql and drivers pass over their semicolons. To those programs they are
 //! quoted text, and therefore they hold only literals, and no parameters.
 
-use troth_model::{Capacity, Change, EpochChange, PublicKey, Quota, Site};
+use troth_model::{Capacity, Change, EpochChange, PublicKey, Quota, Site, WitnessList};
 use winnow::Parser;
 use winnow::combinator::{alt, opt, peek, preceded};
 
@@ -13,7 +13,7 @@ use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, scr
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
-const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, ALTER SERVER, SET RULES, SET NOTICE, SET CAPACITY, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX, DROP INDEX, CREATE MATERIALIZED VIEW or DROP MATERIALIZED VIEW";
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, ALTER SERVER, SET RULES, SET NOTICE, SET CAPACITY, SET WITNESSES, DROP WITNESSES, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX, DROP INDEX, CREATE MATERIALIZED VIEW or DROP MATERIALIZED VIEW";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
@@ -56,7 +56,7 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     Ok((others.into_iter().flatten().chain(epoch).collect(), schema))
 }
 
-/// Returns a change of a member, the notice, the capacity or a site, or adds a statement to `schema` or to `epoch`.
+/// Returns a change of a member, the notice, the capacity, the witnesses or a site, or adds a statement to `schema` or to `epoch`.
 fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochChange) -> Parsed<Option<Change>> {
     let verb = *next(input);
     let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
@@ -66,7 +66,7 @@ fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochCha
         ("revoke", alt(("update", "delete"))),
         ("create", alt(("table", "unique", "index", "type", "materialized"))),
     ));
-    if let Some(change) = opt(alt((member, notice, capacity))).parse_next(input)? {
+    if let Some(change) = opt(alt((member, notice, capacity, witnesses))).parse_next(input)? {
         Ok(Some(change))
     } else if let Some(site) = opt(|input: &mut Input| servers_or_rules(input, epoch)).parse_next(input)? {
         Ok(site.map(Change::SetSite))
@@ -110,6 +110,21 @@ fn capacity(input: &mut Input) -> Parsed<Change> {
     let disk_bytes = size(input)?;
     need("memory", FORM).parse_next(input)?;
     Ok(Change::SetCapacity(Capacity { disk_bytes, memory_bytes: size(input)? }))
+}
+
+fn witnesses(input: &mut Input) -> Parsed<Change> {
+    const FORM: &str = "the bound, as in SET WITNESSES 'key', 'key' TOLERATING 5 FAULTS";
+    let verb = *next(input);
+    if !((eat(input, "set") || eat(input, "drop")) && eat(input, "witnesses")) {
+        return Err(Stop::Miss);
+    } else if verb == "drop" {
+        return Ok(Change::SetWitnesses(WitnessList::default()));
+    }
+    let keys = list(key).parse_next(input)?;
+    need("tolerating", FORM).parse_next(input)?;
+    let tolerated = need(of_kind(Kind::Number).verify_map(|token| token.text.parse().ok()), FORM).parse_next(input)?;
+    need("faults", FORM).parse_next(input)?;
+    Ok(Change::SetWitnesses(WitnessList { keys, tolerated }))
 }
 
 /// Adds a statement to `epoch`, and returns the site that it names, if any.

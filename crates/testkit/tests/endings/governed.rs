@@ -4,7 +4,7 @@
 use crate::history::History;
 use troth_model::{
     Announcement, Approval, Capacity, Change, Ending, EpochChange, Governance, Hash, Height, Quota, Range, Reads,
-    Reason, Rules, SchemaChange, SchemaEdit, Site, Statement, TableId, Timestamp, Transaction,
+    Reason, Rules, SchemaChange, SchemaEdit, Site, Statement, TableId, Timestamp, Transaction, WitnessList,
 };
 use troth_testkit::TestChain;
 
@@ -153,6 +153,10 @@ impl History {
         let [earlier, later] = ["a", "b"].map(|name| self.approved(site(name)));
         self.sql("committed", &format!("ENACT '{later}'"));
         self.sql("site_has_changed", &format!("ENACT '{earlier}'"));
+        let list = |keys: &[_], tolerated| vec![Change::SetWitnesses(WitnessList { keys: keys.into(), tolerated })];
+        self.propose("invalid_witnesses", list(&[newcomer, newcomer], 5));
+        self.propose("witness_bound", list(&[newcomer], 3));
+        self.propose("witnesses_have_changed", [list(&[], 0), list(&[], 0)].concat());
         self.propose("older_rules", change(&[], &[], Some(1)));
         let announcement = Announcement { url: None, peer_address: None, rules: 2, incarnation: None };
         self.govern("not_server_key", Governance::Announce { announcement, last_at: None });

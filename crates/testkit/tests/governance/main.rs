@@ -19,6 +19,7 @@ mod schema;
 mod scopes;
 mod servers;
 mod sites;
+mod witnesses;
 
 use std::{ops::Range, sync::Arc};
 use troth_model::{Approval, Catalogue, Hash, Quota, Reason, Receipt, Rules, SecretKey, SignedTransaction};

@@ -93,6 +93,7 @@ mod reboots;
 mod recipes;
 mod rejoining;
 mod relay;
+mod releases;
 mod restores;
 mod retired_keys;
 mod rollbacks;

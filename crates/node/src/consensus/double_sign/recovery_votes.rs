@@ -28,6 +28,7 @@ use super::{
     messages::Message,
     promises::Promises,
     restart_rule::{RestartRule, Standing, Standings},
+    veto_keeper::Releases,
     vote_tracker::{Certificate, Nullify, Signed, Vote, VoteTracker},
     wait_report::WaitReport,
 };
@@ -41,6 +42,7 @@ pub struct RecoveryVotes<S> {
     pub scheme: Scheme,
     pub me: Participant,
     pub rule: RestartRule,
+    pub releases: Releases,
     pub silent_through: u64,
     pub vote_tracker: VoteTracker,
     pub promises: Arc<Promises>,
@@ -76,7 +78,8 @@ impl<S: Sender<PublicKey = PeerKey>> RecoveryVotes<S> {
                 drop(report);
                 return future::pending().await;
             }
-            let mut wait = None;
+            let (mut wait, release) = (None, self.releases.at(runtime.current()));
+            self.rule = self.rule.with(release);
             let of_peers = self.view_of_peers(entered, &mut runtime);
             let open = (first_open..=entered).chain(of_peers).filter(|&view| view <= self.silent_through);
             for view in Vec::from_iter(open) {
@@ -84,7 +87,7 @@ impl<S: Sender<PublicKey = PeerKey>> RecoveryVotes<S> {
                     wait = self.help_to_end(view, sent.entry(view).or_default(), &mut runtime);
                 }
             }
-            report.update(wait.filter(|_| entered <= self.silent_through), runtime.current());
+            report.update(wait.filter(|_| entered <= self.silent_through), release, runtime.current());
             tokio::select! {
                 biased;
                 () = runtime.sleep_until(repeat_at) => {

@@ -81,7 +81,9 @@ impl Rejoin {
     ) {
         let mut recalled = rejoin_check.finalized().cloned();
         let (mut next_tick, mut decide) = (runtime.current(), Some(decide));
-        let mut rejoining = Some(Rejoining::new(rejoin_check, runtime.random(), veto.began(), runtime.current()));
+        let nonce = runtime.random();
+        veto.take_testimonies(nonce);
+        let mut rejoining = Some(Rejoining::new(rejoin_check, nonce, veto.began(), runtime.current()));
         let mut wait_report = WaitReport::new(self.status.clone(), self.faults);
         loop {
             let received = tokio::select! {
@@ -102,8 +104,8 @@ impl Rejoin {
             let effects = match (received, &mut rejoining) {
                 (None, Some(rejoining)) => {
                     next_tick = now + ASK_EVERY;
-                    let progress = progress();
-                    veto.context.veto.with(|veto| rejoining.tick(progress, veto, &mut runtime))
+                    let (progress, release) = (progress(), veto.releases().at(now));
+                    veto.context.veto.with(|veto| rejoining.tick(progress, veto, release, &mut runtime))
                 }
                 (None, None) => continue,
                 (Some((key, message)), rejoining) => {
@@ -172,7 +174,10 @@ impl Rejoin {
                     Effect::KeepVeto { objection, hears_enough_peers } => {
                         veto.keep(objection.as_deref(), hears_enough_peers).await;
                     }
-                    Effect::ReportWait(wait) => wait_report.update(wait, now),
+                    Effect::ReportWait(wait, release) => wait_report.update(wait, release, now),
+                    Effect::ReportRelease => tracing::warn!(
+                        "the listed witnesses have seen no later block, so this server goes on without the absent validators"
+                    ),
                     Effect::ReportMissingBlock(view) => tracing::warn!(
                         view,
                         "no peer has supplied the block of a round that is final, or one before it. Start any server that may \

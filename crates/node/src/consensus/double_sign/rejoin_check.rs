@@ -42,6 +42,7 @@ use super::{
 use crate::{
     Step, VoteRecord, Wait,
     consensus::{ConsensusContext, EMPTY_VIEWS, Scheme, VIEWS_KEPT},
+    release::Release,
     settings::millis,
 };
 
@@ -205,6 +206,16 @@ impl RejoinCheck {
         );
         (self.second_history, self.second_history_date) = (Some(now + wait), Some(date));
         self.unheard = awaited.unwrap_or_default();
+    }
+
+    /// Notes how the listed witnesses stand now.
+    pub fn note_release(&mut self, release: Option<Release>) {
+        self.rule = self.rule.with(release);
+    }
+
+    /// Whether only the witnesses' release ends its wait for answers.
+    pub fn is_released(&self) -> bool {
+        self.knows_its_past() && self.wait_by(self.rule.with(None)).is_some()
     }
 
     pub fn note_recorded_view(&mut self, view: u64) {
@@ -402,7 +413,11 @@ impl RejoinCheck {
     }
 
     fn wait_for_answers(&self) -> Option<Wait> {
-        self.rule.wait(Standing::of_disk(self.restore().is_none()), &self.standings).filter(|_| self.is_suspect())
+        self.wait_by(self.rule)
+    }
+
+    fn wait_by(&self, rule: RestartRule) -> Option<Wait> {
+        rule.wait(Standing::of_disk(self.restore().is_none()), &self.standings).filter(|_| self.is_suspect())
     }
 
     fn wait_for_holders(&self) -> Option<Wait> {

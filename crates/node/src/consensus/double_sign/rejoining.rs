@@ -3,7 +3,8 @@
 //! The validator asks its peers how the chain stands, and follows the finalizations that they show. It may start its engine once
 //! both of these allow that:
 //!
-//! - The [`RejoinCheck`] weighs its disk against the answers, by the [restart rule](super::restart_rule).
+//! - The [`RejoinCheck`] weighs its disk against the answers, by the [restart rule](super::restart_rule). A [`Release`] lowers
+//!   how many it needs.
 //! - The [`Veto`] weighs those answers against what witnesses have shown.
 
 use commonware_consensus::Viewable;
@@ -21,6 +22,7 @@ use super::{
 };
 use crate::{
     Wait,
+    release::Release,
     veto::{Objection, Reached, Situation, Verdict, Veto},
 };
 
@@ -88,7 +90,8 @@ pub enum Effect {
         objection: Option<Box<Objection>>,
         hears_enough_peers: bool,
     },
-    ReportWait(Option<Wait>),
+    ReportWait(Option<Wait>, Option<Release>),
+    ReportRelease,
     ReportMissingBlock(u64),
     /// A second history begins, and gives up all blocks that the validator lacks.
     GiveUpLaterBlocks,
@@ -117,9 +120,16 @@ impl Rejoining {
     }
 
     /// Decides, or asks the peers again.
-    pub fn tick(&mut self, progress: Progress, veto: &Veto, random: &mut impl CryptoRng) -> Vec<Effect> {
+    pub fn tick(
+        &mut self,
+        progress: Progress,
+        veto: &Veto,
+        release: Option<Release>,
+        random: &mut impl CryptoRng,
+    ) -> Vec<Effect> {
         let Progress { now, logged_view, executed, is_fence_open } = progress;
         let mut effects = Vec::new();
+        self.check.note_release(release);
         if is_fence_open && let Some(incarnation) = self.check.incarnation() {
             effects.push(Effect::RecordIncarnation(incarnation.0));
             effects.extend(self.check.is_announcing().then_some(Effect::Broadcast(Message::Incarnation(incarnation))));
@@ -132,10 +142,14 @@ impl Rejoining {
         let objection = if let Verdict::Vetoed(objection) = verdict { Some(objection) } else { None };
         effects.push(Effect::KeepVeto { objection, hears_enough_peers: self.check.hears_enough_peers(now) });
         if is_allowed && self.check.is_over(now, logged_view, executed.view) {
+            effects.extend(self.check.is_released().then_some(Effect::ReportRelease));
             effects.extend(self.check.is_second_history().then_some(Effect::GiveUpLaterBlocks));
-            effects.extend([Effect::Decide(self.check.decide().into()), Effect::ReportWait(None)]);
+            effects.extend([Effect::Decide(self.check.decide().into()), Effect::ReportWait(None, None)]);
         } else {
-            effects.extend([Effect::Broadcast(Message::Question(self.nonce)), Effect::ReportWait(self.check.wait())]);
+            effects.extend([
+                Effect::Broadcast(Message::Question(self.nonce)),
+                Effect::ReportWait(self.check.wait(), release),
+            ]);
             self.watch_for_block(progress, &mut effects);
         }
         effects

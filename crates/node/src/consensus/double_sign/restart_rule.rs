@@ -2,18 +2,20 @@
 //!
 //! It asks two things of its peers: how far the chain has come, and that a view from which it abstains will never be final.
 //! Either is settled by the word of one honest validator that has forgotten nothing, from each quorum that there could be.
-//! Two kinds of group are sure to have those:
+//! Three kinds of group are sure to have those:
 //!
 //! - 2f + 1 trusted peers. f + 1 of them are honest, and a quorum leaves out only f.
 //! - All the validators, as long as those that lie or have lost votes are fewer than a quorum. Nobody can check that for
 //!   disks that went back unnoticed. For the others it holds if 2f + 1 disks are whole, so that is required too.
+//! - A smaller group of whole disks, as long as those that lie or have lost votes are within the bound of the members' list of
+//!   witnesses. It counts only once those have [released](crate::release) the validator.
 //!
 //! No time that passes makes a smaller group enough. `docs/consensus.md` has the argument.
 
 use commonware_utils::Participant;
 use std::collections::BTreeMap;
 
-use crate::{Status, Wait};
+use crate::{Status, Wait, release::Release};
 
 /// What a validator says of its own memory, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +38,8 @@ pub struct RestartRule {
     pub faults: usize,
     /// Among this many validators, f + 1 are honest.
     pub needed: usize,
+    /// So many whole disks are enough too, if the witnesses have released this validator.
+    whole_disks_enough: Option<usize>,
 }
 
 impl Standing {
@@ -52,26 +56,40 @@ impl Standing {
 impl RestartRule {
     /// Up to `faults` may lie, unless an operator has said that fewer do.
     pub fn new(me: u16, validators: usize, faults: usize, liars_max: Option<usize>) -> Self {
-        Self { me, validators, faults, needed: faults + 1 + liars_max.unwrap_or(faults).min(faults) }
+        Self {
+            me,
+            validators,
+            faults,
+            needed: faults + 1 + liars_max.unwrap_or(faults).min(faults),
+            whole_disks_enough: None,
+        }
+    }
+
+    pub fn with(self, release: Option<Release>) -> Self {
+        Self { whole_disks_enough: release.and_then(Release::granted), ..self }
     }
 
     /// Returns `None` if the word of `peers` is enough.
     pub fn wait(self, own: Standing, peers: &Standings) -> Option<Wait> {
         let wait = self.shortfall(own, peers);
-        let is_enough = wait.trusted >= self.needed || wait.absent.is_empty() && !wait.needs_operators;
+        let is_enough = wait.trusted >= self.needed
+            || wait.absent.is_empty() && !wait.needs_operators
+            || self.whole_disks_enough.is_some_and(|enough| whole_disks(own, peers) >= enough);
         (!is_enough).then_some(wait)
     }
 
-    /// How far `peers` are from either kind of group.
+    /// How far `peers` are from the first two kinds of group.
     pub fn shortfall(self, own: Standing, peers: &Standings) -> Wait {
-        let count = |least| peers.values().filter(|&&standing| standing >= least).count();
-        let trusted = count(Standing::Trusted);
-        let whole = count(Standing::Whole) + usize::from(own >= Standing::Whole);
+        let trusted = peers.values().filter(|&&standing| standing == Standing::Trusted).count();
         let is_absent = |&number: &u16| number != self.me && !peers.contains_key(&Participant::new(number.into()));
         let absent = Vec::from_iter((0..).take(self.validators).filter(is_absent));
-        let needs_operators = whole + absent.len() < self.needed;
+        let needs_operators = whole_disks(own, peers) + absent.len() < self.needed;
         Wait { absent, trusted, trusted_needed: self.needed, needs_operators, possible_holders: Vec::new() }
     }
+}
+
+fn whole_disks(own: Standing, peers: &Standings) -> usize {
+    peers.values().chain([&own]).filter(|&&standing| standing >= Standing::Whole).count()
 }
 
 #[cfg(test)]
@@ -98,6 +116,19 @@ mod tests {
         assert_eq!(wait(12, Whole, [1, 5, 5]), None);
         assert!(wait(12, Restored, [1, 5, 5]).unwrap().needs_operators);
         assert!(!wait(12, Restored, [1, 5, 4]).unwrap().needs_operators);
+    }
+
+    #[test]
+    fn a_release_makes_nine_whole_disks_enough_and_counts_no_restored_one() {
+        let release = Release { whole_disks_needed: 9, agreeing: 2, agreeing_needed: 2, is_due: true };
+        let is_enough = |release, own, standings: &[Standing]| {
+            let peers = (1..).map(Participant::new).zip(standings.iter().copied()).collect();
+            RestartRule::new(0, 12, 3, None).with(Some(release)).wait(own, &peers).is_none()
+        };
+        assert!(is_enough(release, Whole, &[Whole; 8]) && is_enough(release, Restored, &[Whole; 9]));
+        assert!(!is_enough(release, Restored, &[Whole; 8]));
+        assert!(!is_enough(release, Whole, &[&[Whole; 7][..], &[Restored; 3]].concat()));
+        assert!(!is_enough(Release { agreeing: 1, ..release }, Whole, &[Whole; 10]));
     }
 
     #[test]

@@ -4,11 +4,12 @@ use commonware_codec::RangeCfg;
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::{Participant, sequence::U64};
 use std::time::{Duration, SystemTime};
-use troth_model::wire;
+use troth_model::{Hash, wire};
 
 use super::both_copies;
 use crate::{
     Epoch, Runtime, now,
+    release::{Release, Testimonies},
     veto::{Evidence, Objection, Veto, VetoRecord},
     veto_context::VetoContext,
 };
@@ -23,10 +24,25 @@ pub struct VetoKeeper<R> {
     /// Its files exist only once there has been something to save.
     partition: String,
     pub context: VetoContext,
+    network: Hash,
+    validators: usize,
     began: SystemTime,
     saved: VetoRecord,
     /// When the present veto is next to be logged.
     log_at: Option<SystemTime>,
+}
+
+/// Tells each part that applies the restart rule how the listed witnesses stand.
+pub struct Releases {
+    context: VetoContext,
+    validators: usize,
+    began: SystemTime,
+}
+
+impl Releases {
+    pub fn at(&self, now: SystemTime) -> Option<Release> {
+        self.context.release(self.validators, now.duration_since(self.began).unwrap_or_default())
+    }
 }
 
 impl<R: Runtime> VetoKeeper<R> {
@@ -36,7 +52,8 @@ impl<R: Runtime> VetoKeeper<R> {
         context.veto.begin_epoch(veto, epoch.validators());
         context.status.note_vetoed_at(None);
         let (began, saved) = (runtime.current(), VetoRecord::default());
-        let mut keeper = Self { runtime, partition, context, began, saved, log_at: None };
+        let (network, validators) = (epoch.founding().id(), epoch.committee().0.len());
+        let mut keeper = Self { runtime, partition, context, network, validators, began, saved, log_at: None };
         if keeper.runtime.scan(&keeper.partition).await.is_ok() {
             keeper.recall().await;
         }
@@ -80,6 +97,15 @@ impl<R: Runtime> VetoKeeper<R> {
     /// When it began to take evidence.
     pub fn began(&self) -> SystemTime {
         self.began
+    }
+
+    /// Begins to take the testimonies that repeat `nonce`.
+    pub fn take_testimonies(&self, nonce: u64) {
+        self.context.veto.with(|veto| veto.testimonies = Some(Testimonies::new(self.network, nonce)));
+    }
+
+    pub fn releases(&self) -> Releases {
+        Releases { context: self.context.clone(), validators: self.validators, began: self.began }
     }
 
     /// Saves and reports the objection that holds now. Call it regularly until the engine starts.

@@ -5,7 +5,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use crate::{Status, Wait};
+use crate::{
+    Status, Wait,
+    release::{RELEASE_AFTER, Release},
+};
 
 /// A wait that ends within this time is part of an ordinary start.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
@@ -24,13 +27,15 @@ impl WaitReport {
         Self { status, faults, times: None }
     }
 
-    pub fn update(&mut self, wait: Option<Wait>, now: SystemTime) {
+    pub fn update(&mut self, wait: Option<Wait>, release: Option<Release>, now: SystemTime) {
         let Some(wait) = wait else { return self.end() };
         // A restored server first follows its peers, and its advice is riskier, so it does not give that as soon.
         let patience = if self.status.restore().is_some() { LOG_EVERY } else { REPORT_AFTER };
         let (began, log_at) = *self.times.get_or_insert((now, now + patience));
         if now >= log_at {
-            tracing::warn!("{}. See docs/halts.md", self.explain(&wait));
+            let witnesses =
+                release.filter(|_| wait.possible_holders.is_empty()).map(explain_release).unwrap_or_default();
+            tracing::warn!("{}{witnesses}. See docs/halts.md", self.explain(&wait));
             self.times = Some((began, now + LOG_EVERY));
         }
         if now >= began + REPORT_AFTER {
@@ -88,6 +93,14 @@ impl WaitReport {
              {trusted}. {awaited}. If there are no more, {remedy}"
         )
     }
+}
+
+fn explain_release(Release { whole_disks_needed, agreeing, agreeing_needed, .. }: Release) -> String {
+    format!(
+        ". It needs no command if {whole_disks_needed} validators have whole disks and {agreeing_needed} listed witnesses agree, and \
+         then goes on {} s after its start. So far {agreeing} agree",
+        RELEASE_AFTER.as_secs()
+    )
 }
 
 impl Drop for WaitReport {
