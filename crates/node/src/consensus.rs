@@ -292,7 +292,8 @@ impl ConsensusContext {
             status: status.clone(),
         };
 
-        let (for_rejoin, to_engines, releases) = (fence.clone(), certificates.0.clone(), veto.releases());
+        let (for_rejoin, to_engines, releases) =
+            (fence.clone(), certificates.0.clone(), veto.releases(runtime.machine()));
         let ((decide, decision), mut consensus_context, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
             let Ok(decision) = decision.await else { return };

@@ -22,6 +22,8 @@ use super::{
 };
 
 pub struct Hardware {
+    /// When its process started, which may have been before its node.
+    pub started_at: SystemTime,
     skew: Skew,
     files: Arc<Files>,
     voted: Arc<Mutex<Voted>>,
@@ -65,6 +67,7 @@ impl Hardware {
         memory.compare(&voted.lock());
         let random = speed.lock().map(|_| StdRng::from_rng(context).into());
         Self {
+            started_at: context.current(),
             skew,
             files,
             voted,
@@ -90,6 +93,10 @@ impl Machine for Hardware {
 
     fn wall_time(&self) -> SystemTime {
         self.skew.apply(self.monotonic_time())
+    }
+
+    fn started_at(&self) -> SystemTime {
+        self.started_at
     }
 
     fn execution_delay(&self, work: u64) -> Duration {

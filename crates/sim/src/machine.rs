@@ -1,6 +1,6 @@
 //! Starting and ending servers, and what can befall their machines.
 
-use commonware_runtime::{Handle, Spawner, Supervisor};
+use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use futures_util::FutureExt;
 use rand::RngExt;
 use std::{path::Path, time::Duration};
@@ -73,6 +73,7 @@ impl Simulation {
         let machine = &self.machines[server];
         Launcher {
             server,
+            started_at: self.runtime.current(),
             founding: self.network().founding.clone(),
             key: self.key(server).clone(),
             wires: self.wires.clone(),

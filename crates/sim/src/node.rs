@@ -2,7 +2,7 @@
 
 use commonware_runtime::{Handle, Spawner, Supervisor, deterministic};
 use futures_util::{FutureExt, future};
-use std::path::Path;
+use std::{path::Path, time::SystemTime};
 use troth_model::{Genesis, SecretKey};
 use troth_node::{Context, Error, Limits, LogFailure, Server, Service, Timing, now};
 
@@ -18,6 +18,7 @@ use crate::{
 /// One machine, as it was when its server was started.
 pub struct Launcher {
     pub server: usize,
+    pub started_at: SystemTime,
     pub founding: Genesis,
     pub key: SecretKey,
     pub wires: Wires,
@@ -37,7 +38,7 @@ impl Launcher {
         runtime: &deterministic::Context,
         mut opened: Option<Server>,
     ) -> (Service, Handle<Error>) {
-        let &Self { server, limits, misbehaviour, .. } = self;
+        let &Self { server, started_at, limits, misbehaviour, .. } = self;
         let Self { founding, key, wires, disk, memory, skew, sync_time, .. } = self;
         let byzantine = misbehaviour.map(|misbehaviour| ByzantineNode::new(misbehaviour, founding, key));
         let links = wires.connect(runtime, server, byzantine, false).await;
@@ -65,7 +66,8 @@ impl Launcher {
         let task = runtime.child("server").with_attribute("number", server).spawn(async move |runtime| {
             let runs = copies.into_iter().enumerate().map(|(copy, (opened, links, skew, files, sync_time))| {
                 let mut runtime = runtime.child("copy").with_attribute("copy", copy);
-                let hardware = Hardware::new(&mut runtime, skew, files, sync_time, speed.clone());
+                let mut hardware = Hardware::new(&mut runtime, skew, files, sync_time, speed.clone());
+                hardware.started_at = started_at;
                 opened.run(Context::new(runtime, hardware, LogFailure::new(Path::new("log"))), links).boxed()
             });
             let (Err(failure), ..) = future::select_all(runs).await;

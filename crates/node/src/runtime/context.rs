@@ -37,6 +37,9 @@ pub trait Machine: Send + Sync + 'static {
 
     fn wall_time(&self) -> SystemTime;
 
+    /// The [`Self::monotonic_time`] at which the process started. A state sync does not change it.
+    fn started_at(&self) -> SystemTime;
+
     /// A process that runs one server after another keeps this, so that a new one does not take a jump for the right time.
     fn lasting_belief(&self) -> Option<&parking_lot::Mutex<crate::Belief>> {
         None

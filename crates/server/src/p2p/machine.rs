@@ -91,6 +91,11 @@ impl Machine for RealMachine {
         SystemTime::now() + self.ahead
     }
 
+    /// [`watch_clock`] reads the clock as the process starts.
+    fn started_at(&self) -> SystemTime {
+        UNIX_EPOCH + MONOTONIC_START
+    }
+
     fn lasting_belief(&self) -> Option<&Mutex<Belief>> {
         Some(&BELIEF)
     }

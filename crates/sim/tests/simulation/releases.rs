@@ -2,7 +2,7 @@
 
 use crate::{SECOND, assert_kept, commit, storms::setting};
 use std::time::Duration;
-use troth_model::{Receipt, TransactionId};
+use troth_model::{Receipt, Rules, TransactionId};
 use troth_node::release::RELEASE_AFTER;
 use troth_sim::{Simulation, Witness};
 
@@ -59,7 +59,8 @@ impl Story<'_> {
         if self.writes % 5 == 0 {
             self.witness.look(simulation);
             for &number in &self.numbers {
-                self.running.iter().for_each(|&server| self.witness.testify(simulation, number, server));
+                (0..simulation.network().founding.committee.0.len())
+                    .for_each(|server| self.witness.testify(simulation, number, server));
             }
         }
         let (server, note) = (self.running[self.writes as usize % self.running.len()], simulation.note(self.writes));
@@ -158,4 +159,22 @@ fn a_validator_may_die_at_any_moment_of_the_recovery() {
             assert!(story.time_to_commit(85 * SECOND).await.is_some(), "{ms} ms");
         });
     }
+}
+
+#[test]
+fn a_validator_that_first_catches_up_with_an_epoch_waits_no_second_minute() {
+    tell(5, 5, async |story| {
+        story.cut_power(&[4], 1.0).await;
+        let proposal = story.simulation.agree_on(0, &[], &[], Some(Rules::NEWEST.version)).await;
+        story.simulation.settle(0, story.simulation.enactment(proposal)).await;
+        story.write_for(10 * SECOND).await;
+        assert_eq!(story.simulation.newest_epoch(), 1);
+        story.cut_power(&[0, 1, 2, 3], 0.0).await;
+        story.simulation.cut_off(4).await;
+        (1..5).for_each(|server| story.simulation.start_host(server));
+        story.simulation.wait(35 * SECOND).await;
+        story.running.extend(1..4);
+        story.simulation.reconnect(4).await;
+        assert!(story.time_to_commit(55 * SECOND).await.is_some());
+    });
 }

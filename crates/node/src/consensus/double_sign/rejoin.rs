@@ -83,6 +83,7 @@ impl Rejoin {
         let (mut next_tick, mut decide) = (runtime.current(), Some(decide));
         let nonce = runtime.random();
         veto.take_testimonies(nonce);
+        let releases = veto.releases(runtime.machine());
         let mut rejoining = Some(Rejoining::new(rejoin_check, nonce, veto.began(), runtime.current()));
         let mut wait_report = WaitReport::new(self.status.clone(), self.faults);
         loop {
@@ -104,7 +105,7 @@ impl Rejoin {
             let effects = match (received, &mut rejoining) {
                 (None, Some(rejoining)) => {
                     next_tick = now + ASK_EVERY;
-                    let (progress, release) = (progress(), veto.releases().at(now));
+                    let (progress, release) = (progress(), releases.at(now));
                     veto.context.veto.with(|veto| rejoining.tick(progress, veto, release, &mut runtime))
                 }
                 (None, None) => continue,

@@ -8,7 +8,7 @@ use troth_model::{Hash, wire};
 
 use super::both_copies;
 use crate::{
-    Epoch, Runtime, now,
+    Epoch, Machine, Runtime, now,
     release::{Release, Testimonies},
     veto::{Evidence, Objection, Veto, VetoRecord},
     veto_context::VetoContext,
@@ -36,12 +36,12 @@ pub struct VetoKeeper<R> {
 pub struct Releases {
     context: VetoContext,
     validators: usize,
-    began: SystemTime,
+    started_at: SystemTime,
 }
 
 impl Releases {
     pub fn at(&self, now: SystemTime) -> Option<Release> {
-        self.context.release(self.validators, now.duration_since(self.began).unwrap_or_default())
+        self.context.release(self.validators, now.duration_since(self.started_at).unwrap_or_default())
     }
 }
 
@@ -104,8 +104,9 @@ impl<R: Runtime> VetoKeeper<R> {
         self.context.veto.with(|veto| veto.testimonies = Some(Testimonies::new(self.network, nonce)));
     }
 
-    pub fn releases(&self) -> Releases {
-        Releases { context: self.context.clone(), validators: self.validators, began: self.began }
+    /// The wait counts from the start of the process, so that neither a state sync nor a new epoch begins it again.
+    pub fn releases(&self, machine: &impl Machine) -> Releases {
+        Releases { context: self.context.clone(), validators: self.validators, started_at: machine.started_at() }
     }
 
     /// Saves and reports the objection that holds now. Call it regularly until the engine starts.
