@@ -60,6 +60,27 @@ TROTH_SEED=100000 TROTH_SEEDS=667 cargo test -p troth-sim --test simulation stor
 - **A recent date was taken to show that a witness was watching.** Two of the first twelve storms seconded a final view, since a witness woke 8 s after the snapshot and fetched its header from a rolled-back disk. A header now counts as watched only if it comes from a server whose chain is running. A lying validator can still pass one off within 30 s of its date.
 - **One storm's epoch never ended.** The halt had outlasted the two minutes of a member's transaction, which the storm then sent for ever. Its member now signs again.
 
-## Cost
+## An independent review
 
-The 60 s count from the start of a validator's node. In one storm three validators were epochs behind and first fetched a state, which took 52 s, so their release would have come after 112 s.
+The review derived the bound again, and compared the state machine with the old loop branch by branch. It found no fault in safety.
+A header that a liar passes off as watched loses nothing within the bound, which rests on the group's size alone. A testimony that is old but has the right nonce can release only a validator that has not restarted since, and so has forgotten nothing since.
+
+- **The 60 s began again after a state sync, and in each epoch.** In one storm three validators first fetched a state for 52 s, so their release would have come after 112 s. The time now counts from the start of the process. No bound rests on it, and a suspect still listens for a veto in each epoch.
+- **Dropping a validator can leave the list without effect.** Six bear three, and five with that bound need all their disks. That is safe, since the members agreed to the bound, so only the guide changed.
+
+Real processes then ran under three writers and a strict reader, whose record was checked for lost, invented and reordered writes and for stale reads. It had none.
+
+| Power cut on all | First write |
+|---|--:|
+| Twelve, with three absent and one witness off | 61.2 s |
+| Twelve, with three absent and five disks rolled back | 61.6 s |
+| Five, with one absent and one three epochs behind | 61.2 s |
+| Five that were upgraded from 0.2.1 under writes and then listed witnesses, with one absent | 61.0 s |
+| Six beside a publisher, with one absent, during the notice of a change | 60.8 to 65.7 s |
+| Five after a restart from a backup, whose witnesses got the new file, with one absent | 65.3 s |
+| Five, with one absent after `DROP WITNESSES` | none until it returned |
+| Five, with one absent and four rolled back, beside witnesses that saw the lost blocks, or woke afterwards | none until it returned |
+
+None of 60 storms among five failed, from seed 100000. Validators of 0.2.1 went on beside one that sent them its veto's record. The model of five with a list across a change of epoch had not ended at 3 GB, so only the storms cover that.
+
+The three corrections to tests were checked, and each is as strict. The storm's deadline for the epoch still holds for a transaction that is signed again, the story still demands every receipt of every running validator, and a smaller group cannot fork among five.
