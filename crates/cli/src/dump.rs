@@ -62,7 +62,7 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
     let mut rows = 0;
     for export in &exports {
         let versions = if args.history { "FOR SYSTEM_TIME ALL" } else { "" };
-        let query = format!("SELECT {} FROM {} {versions}", export.column_list(), identifier(&export.table.name));
+        let query = format!("SELECT {} FROM {} {versions}", export.select_list(), identifier(&export.source.name));
         let mut reading = reading(light_client, &query, height).await?;
         write!(out, "{}", export.create_and_copy())?;
         while !reading.is_complete() {
@@ -75,7 +75,7 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
     for export in exports.iter().filter(|_| !args.history) {
         write!(out, "{}", export.keys_and_rules())?;
         for column in export.identities() {
-            let (name, table) = (identifier(column), identifier(&export.table.name));
+            let (name, table) = (postgres::names(export.source, &[column]), identifier(&export.source.name));
             let query = format!("SELECT max({name}) FROM {table} FOR SYSTEM_TIME ALL");
             let found = light_client.complete(&mut reading(light_client, &query, height).await?).await?;
             if let [Datum::Integer(greatest)] = found.concat()[..] {
@@ -102,7 +102,8 @@ pub async fn exports<'a>(
     let mut exports = Vec::new();
     for table in chosen_tables(catalogue, names)? {
         let all = reading(light_client, &format!("SELECT * FROM {}", identifier(&table.name)), Height(0)).await?;
-        exports.push(Export::new(table, all.columns().iter().map(|column| column.name.as_str()), has_history));
+        let shown = all.columns().iter().map(|column| column.name.as_str());
+        exports.push(Export::new(table, catalogue.tables(), shown, has_history));
     }
     Ok(exports)
 }

@@ -122,7 +122,7 @@ impl Replica<'_> {
             unfilled.extend(tables.map(|(_, table)| table.name.clone()));
         }
         for export in &exports {
-            self.update(export, last.filter(|_| !unfilled.contains(&export.table.name)), header.height).await?;
+            self.update(export, last.filter(|_| !unfilled.contains(&export.source.name)), header.height).await?;
         }
         // Another client with the same home may have been told to follow a restart.
         ensure!(self.proven_in == Some(self.light_client.history()), "the network has restarted; run this again");
@@ -152,13 +152,15 @@ impl Replica<'_> {
 
     /// Applies the changes after the version `last`. Without one, it copies all rows.
     async fn update(&mut self, export: &Export<'_>, last: Option<i64>, height: Height) -> Result<()> {
-        let (source, target) = (identifier(&export.table.name), export.name());
+        let (source, target) = (identifier(&export.source.name), export.name());
         let (key, columns) = (export.key_list(), export.column_list());
-        let mut new_rows = format!("SELECT {columns} FROM {source}");
+        let mut new_rows = format!("SELECT {} FROM {source}", export.select_list());
         if let Some(last) = last {
             new_rows += &format!(" WHERE _since > {last}");
-            let ended =
-                format!("SELECT {key} FROM {source} FOR SYSTEM_TIME ALL WHERE _until > {last} AND _since <= {last}");
+            let source_key = postgres::names(export.source, &export.source.primary_key);
+            let ended = format!(
+                "SELECT {source_key} FROM {source} FOR SYSTEM_TIME ALL WHERE _until > {last} AND _since <= {last}"
+            );
             let stage = format!("CREATE TEMP TABLE ended AS SELECT {key} FROM {target} LIMIT 0;\nCOPY pg_temp.ended");
             if self.copy(&ended, height, &stage).await? {
                 writeln!(

@@ -12,31 +12,47 @@ use troth_sql::spell;
 pub const SETTINGS: &str = "SET client_encoding = 'UTF8';\nSET standard_conforming_strings = on;\nSET timezone = 'UTC';\n\
                             SET search_path = pg_catalog, public;\n";
 
+/// Every table of PostgreSQL's has these columns already.
+const SYSTEM_COLUMNS: [&str; 6] = ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"];
+
 /// A table, with those of its columns that are dumped.
 pub struct Export<'a> {
-    pub table: &'a Table,
-    pub columns: Vec<&'a Column>,
+    /// The table under Troth's names.
+    pub source: &'a Table,
+    /// The same, [`with_free_names`].
+    table: Table,
+    columns: Vec<ColumnId>,
     has_history: bool,
 }
 
 impl<'a> Export<'a> {
-    pub fn new<'n>(table: &'a Table, shown: impl Iterator<Item = &'n str>, has_history: bool) -> Self {
-        let shown = shown.filter_map(|name| table.column(name));
+    pub fn new<'n>(
+        source: &'a Table,
+        tables: &[Table],
+        shown: impl Iterator<Item = &'n str>,
+        has_history: bool,
+    ) -> Self {
+        let shown = shown.filter_map(|name| source.column(name));
         let versions = [ColumnId::SINCE, ColumnId::UNTIL].into_iter().filter(|_| has_history);
-        Self { table, columns: shown.chain(versions).map(|id| &table.columns[id.index()]).collect(), has_history }
+        Self { source, table: with_free_names(source, tables), columns: shown.chain(versions).collect(), has_history }
+    }
+
+    /// The columns as a query of Troth names them.
+    pub fn select_list(&self) -> String {
+        names(self.source, &self.columns)
     }
 
     pub fn column_list(&self) -> String {
-        Vec::from_iter(self.columns.iter().map(|column| identifier(&column.name))).join(", ")
+        names(&self.table, &self.columns)
     }
 
     pub fn key_list(&self) -> String {
-        names(self.table, &self.table.primary_key)
+        names(&self.table, &self.table.primary_key)
     }
 
     /// The rows must follow, and then a line with `\.`.
     pub fn create_and_copy(&self) -> String {
-        let declaration = |column: &&Column| {
+        let declaration = |column: &Column| {
             let null = if column.nullable { "" } else { " NOT NULL" };
             let default = match spell::default(column).filter(|_| !self.has_history) {
                 Some(_) if column.is_identity() => " GENERATED ALWAYS AS IDENTITY".into(),
@@ -45,13 +61,13 @@ impl<'a> Export<'a> {
             };
             format!("    {} {}{null}{default}", identifier(&column.name), type_name(&column.kind))
         };
-        let (name, columns) = (self.name(), Vec::from_iter(self.columns.iter().map(declaration)).join(",\n"));
+        let (name, columns) = (self.name(), Vec::from_iter(self.columns().map(declaration)).join(",\n"));
         format!("\nCREATE TABLE {name} (\n{columns}\n);\nCOPY {name} ({}) FROM stdin;\n", self.column_list())
     }
 
     /// The primary key, the indexes on plain columns, and all rules but the foreign keys.
     pub fn keys_and_rules(&self) -> String {
-        let (table, name) = (self.table, self.name());
+        let (table, name) = (&self.table, self.name());
         let mut script = format!("\nALTER TABLE {name} ADD PRIMARY KEY ({});\n", self.key_list());
         for rule in &table.rules {
             let (own, words) = (identifier(&rule.name), || describe::rule(rule, table, &[]));
@@ -87,10 +103,11 @@ impl<'a> Export<'a> {
     }
 
     pub fn foreign_keys(&self, catalogue: &Catalogue) -> String {
+        let tables = Vec::from_iter(catalogue.tables().iter().map(|table| with_free_names(table, catalogue.tables())));
         let mut script = String::new();
         for rule in &self.table.rules {
             let RuleKind::References { parent, parent_columns, .. } = &rule.kind else { continue };
-            let parent = catalogue.table(*parent).expect("a catalogue has the tables that its rules name");
+            let parent = &tables[usize::from(parent.0)];
             let is_same = |key: &[ColumnId]| {
                 key.len() == parent_columns.len() && key.iter().all(|column| parent_columns.contains(column))
             };
@@ -101,18 +118,22 @@ impl<'a> Export<'a> {
                 let (name, columns) = (identifier(&parent.name), names(parent, parent_columns));
                 script += &attempt(&format!("ALTER TABLE public.{name} ADD UNIQUE ({columns})"));
             }
-            let (own, words) = (identifier(&rule.name), describe::rule(rule, self.table, catalogue.tables()));
+            let (own, words) = (identifier(&rule.name), describe::rule(rule, &self.table, &tables));
             script += &attempt(&format!("ALTER TABLE {} ADD CONSTRAINT {own} {words}", self.name()));
         }
         script
     }
 
-    pub fn identities(&self) -> impl Iterator<Item = &str> {
-        self.columns.iter().filter(|column| column.is_identity()).map(|column| column.name.as_str())
+    pub fn identities(&self) -> impl Iterator<Item = ColumnId> {
+        self.columns.iter().copied().filter(|id| self.table.columns[id.index()].is_identity())
     }
 
-    pub fn restart_identity(&self, column: &str, next: i128) -> String {
-        attempt(&format!("ALTER TABLE {} ALTER {} RESTART WITH {next}", self.name(), identifier(column)))
+    pub fn restart_identity(&self, column: ColumnId, next: i128) -> String {
+        attempt(&format!("ALTER TABLE {} ALTER {} RESTART WITH {next}", self.name(), names(&self.table, &[column])))
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().map(|id| &self.table.columns[id.index()])
     }
 
     pub fn name(&self) -> String {
@@ -120,11 +141,37 @@ impl<'a> Export<'a> {
     }
 }
 
+/// One of `tables`, with another name for each column and enumeration whose own is taken in PostgreSQL. There a table is also a type.
+fn with_free_names(source: &Table, tables: &[Table]) -> Table {
+    let is_table = |name: &str| tables.iter().any(|table| table.name == name);
+    let is_enumeration = |name: &str| {
+        let mut columns = tables.iter().flat_map(|table| &table.columns);
+        columns.any(|column| matches!(&column.kind, Type::Enum { name: own, .. } if own == name))
+    };
+    let mut table = source.clone();
+    for column in &mut table.columns {
+        if SYSTEM_COLUMNS.contains(&&*column.name) {
+            column.name = free_name(&column.name, |name| source.column(name).is_some());
+        }
+        if let Type::Enum { name, .. } = &mut column.kind
+            && is_table(name)
+        {
+            *name = free_name(name, |name| is_table(name) || is_enumeration(name));
+        }
+    }
+    table
+}
+
+/// The change is at the start, since PostgreSQL cuts off the end of a long name.
+fn free_name(name: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    (1..).map(|n| "troth_".repeat(n) + name).find(|name| !is_taken(name)).expect("only so many names are taken")
+}
+
 /// The start of a dump's transaction, and the enumerations that the tables use.
 pub fn opening(exports: &[Export]) -> String {
     let mut script = format!("{SETTINGS}BEGIN;\n");
     let mut made = Vec::new();
-    for column in exports.iter().flat_map(|export| &export.columns) {
+    for column in exports.iter().flat_map(Export::columns) {
         if let Type::Enum { name, labels } = &column.kind
             && !made.contains(&name)
         {
@@ -141,8 +188,9 @@ pub fn annotations(catalogue: &Catalogue, exports: &[Export]) -> String {
     let mut script = String::from("\n");
     for note in &catalogue.annotations().comments {
         let Some(export) = exports.iter().find(|export| export.table.name == note.relation) else { continue };
-        let object = match &note.column {
-            Some(column) => format!("COLUMN {}.{}", export.name(), identifier(column)),
+        let object = match note.column.as_ref().map(|name| export.source.column(name)) {
+            Some(Some(column)) => format!("COLUMN {}.{}", export.name(), names(&export.table, &[column])),
+            Some(None) => continue,
             None => format!("TABLE {}", export.name()),
         };
         script += &attempt(&format!("COMMENT ON {object} IS {}", literal(&note.text)));
@@ -180,11 +228,16 @@ pub fn identifier(name: &str) -> String {
 }
 
 pub fn comment(text: &str) -> String {
-    text.split(['\n', '\r']).map(|line| format!("-- {line}\n")).collect()
+    text.split(['\n', '\r', '\0']).map(|line| format!("-- {line}\n")).collect()
 }
 
 /// A statement that the rows can do without. If PostgreSQL refuses it, as for one of Troth's own functions, it only warns.
 fn attempt(statement: &str) -> String {
+    // A proposal that was made by hand can put a NUL in a pattern. psql would drop the rest of that line, with the closing
+    // quotes, and so read the text of a later statement as commands.
+    if statement.contains('\0') {
+        return comment(&format!("Left out, since it holds a NUL byte: {statement}"));
+    }
     let body = format!(
         "DECLARE s text := {}; BEGIN EXECUTE s; EXCEPTION WHEN OTHERS THEN RAISE WARNING 'left out: %: %', s, SQLERRM; END",
         dollar_quoted(statement)
@@ -201,7 +254,7 @@ pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-fn names(table: &Table, columns: &[ColumnId]) -> String {
+pub fn names(table: &Table, columns: &[ColumnId]) -> String {
     Vec::from_iter(columns.iter().map(|column| identifier(&table.columns[column.index()].name))).join(", ")
 }
 
@@ -209,5 +262,22 @@ pub fn type_name(kind: &Type) -> String {
     match kind {
         Type::Enum { name, .. } => format!("public.{}", identifier(name)),
         _ => kind.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use troth_model::Condition;
+
+    #[test]
+    fn a_nul_in_a_pattern_or_a_comment_never_reaches_psql() {
+        let mut schema = troth_sql::Schema::new();
+        schema.read("CREATE TABLE t (id INT PRIMARY KEY, s TEXT CHECK (s LIKE 'a%'))").unwrap();
+        let mut table = schema.finish().find("t").unwrap().1.clone();
+        table.rules[0].kind = RuleKind::Check(Condition::Like(table.column("s").unwrap(), "a\0b".into()));
+        let script = Export::new(&table, &[], ["id", "s"].into_iter(), false).keys_and_rules();
+        assert!(script.ends_with("LIKE 'a\n-- b')\n") && !script.contains("DO "), "{script}");
+        assert_eq!(comment("a\0b"), "-- a\n-- b\n");
     }
 }

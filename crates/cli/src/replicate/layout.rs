@@ -13,8 +13,8 @@ pub struct Layout(BTreeMap<String, Vec<String>>);
 impl Layout {
     pub fn of(exports: &[Export]) -> Self {
         let declare = |export: &Export| {
-            let columns = export.columns.iter().map(|it| format!("{} {}", identifier(&it.name), type_name(&it.kind)));
-            (export.table.name.clone(), columns.collect())
+            let columns = export.columns().map(|it| format!("{} {}", identifier(&it.name), type_name(&it.kind)));
+            (export.source.name.clone(), columns.collect())
         };
         Self(exports.iter().map(declare).collect())
     }
@@ -39,14 +39,14 @@ impl Layout {
         }
         let mut unfilled = Vec::new();
         for export in exports {
-            let (name, columns) = (&export.table.name, &self.0[&export.table.name]);
+            let (name, columns) = (&export.source.name, &self.0[&export.source.name]);
             if !stays(name) {
                 let (columns, key) = (columns.join(", "), export.key_list());
                 writeln!(psql, "CREATE TABLE {} ({columns}, PRIMARY KEY ({key}));", export.name())?;
                 unfilled.push(name.clone());
                 continue;
             }
-            for (declared, column) in columns.iter().zip(&export.columns).skip(old.0[name].len()) {
+            for (declared, column) in columns.iter().zip(export.columns()).skip(old.0[name].len()) {
                 writeln!(psql, "ALTER TABLE {} ADD {declared};", export.name())?;
                 unfilled.extend((column.default != Value::Null).then(|| name.clone()));
             }
@@ -70,7 +70,7 @@ impl Layout {
 
 /// It can be run again. It must come before the transaction, since PostgreSQL cannot use a label in the one that adds it.
 pub fn enumerations(exports: &[Export]) -> String {
-    let columns = exports.iter().flat_map(|export| &export.columns);
+    let columns = exports.iter().flat_map(Export::columns);
     let mut statements = BTreeMap::new();
     for column in columns {
         let Type::Enum { name, labels } = &column.kind else { continue };

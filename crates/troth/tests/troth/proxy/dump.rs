@@ -79,6 +79,33 @@ fn a_materialized_view_is_only_a_comment_and_a_dropped_one_is_left_out() {
 }
 
 #[test]
+fn a_name_that_postgres_has_taken_gives_way_and_its_constraints_follow() {
+    let site = site_on(
+        "CREATE TYPE status AS ENUM ('a', 'b'); CREATE TABLE status (ctid SERIAL PRIMARY KEY, s status);
+        CREATE TABLE box (id INT PRIMARY KEY REFERENCES status, xmin INT, xmax INT CHECK (xmax > xmin));
+        COMMENT ON COLUMN box.xmin IS 'left'",
+    );
+    site.sql("INSERT INTO status (s) VALUES ('b')").expect("committed");
+    site.sql("INSERT INTO box VALUES (1, 2, 3)").expect("committed");
+    let (postgres, loaded) = load(&site, &dump(&site, &[]));
+    assert_eq!((loaded.ok(), &*loaded.err), ("", ""));
+    let joined = "SELECT troth_xmin, troth_xmax, s, col_description('box'::regclass, 2) FROM box, status";
+    assert_eq!(ask(&postgres, joined).ok(), "2|3|b|left\n");
+    assert_eq!(ask(&postgres, "INSERT INTO status DEFAULT VALUES RETURNING troth_ctid").ok(), "2\n");
+    for (change, broken) in [("troth_xmin = 3", "check"), ("id = 9", "foreign key")] {
+        assert!(ask(&postgres, &format!("UPDATE box SET {change}")).err.contains(broken), "{change}");
+    }
+
+    let replica = Server::start();
+    for (change, rows) in [("UPDATE box SET xmin = 1", "1|3|b|\n"), ("UPDATE status SET s = 'a'", "1|3|a|\n")] {
+        site.sql(change).expect("committed");
+        let options = ["--network", "net/network.json", "--home", "home", "--once", "--to", &replica.url()];
+        let replicated = site.run(&[&["replicate"], &options[..]].concat());
+        assert_eq!((replicated.code, ask(&replica, joined).ok()), (0, rows), "{}", replicated.stderr);
+    }
+}
+
+#[test]
 fn a_dump_is_of_one_height_and_loads_whole_or_not_at_all() {
     let site = site_on("CREATE TABLE a (id INT PRIMARY KEY, n INT); CREATE TABLE b (id INT PRIMARY KEY, n INT)");
     let write = |sql: &str| site.sql(&format!("BEGIN; {sql}; COMMIT")).lines().pop().unwrap()["height"].to_string();
