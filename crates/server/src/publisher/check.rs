@@ -3,8 +3,7 @@
 //! While the last check's lease runs, the committee is in office, and so what a quorum of it proves is true. Each check thus
 //! rests on the one before, and a few dead servers cost nothing. Once that chain is broken, the committee may have retired, and
 //! its keys may answer at a quorum of the addresses. Blocking the others would then deceive the publisher, and through it
-//! clients that nobody has blocked. So it begins again only when *every* address has answered, when another publisher whose
-//! chain is unbroken attests the epoch, or when its operator vouches.
+//! clients that nobody has blocked. So it begins again only when *every* address has answered, or when its operator vouches.
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
@@ -13,10 +12,7 @@ use std::{
 };
 use tokio::time::timeout;
 use troth_client::{Call, LightClient, Limits, Servers, SetupError};
-use troth_model::{
-    Attestation, Checked, EpochProof, Hash, Height, Network, Notice, Publisher, Reply, ServerAddress, Signature,
-    Timestamp, row,
-};
+use troth_model::{Checked, EpochProof, Hash, Height, Network, Notice, Reply, ServerAddress, Timestamp, row};
 use troth_verify::TrustAnchor;
 
 use crate::{Error, updated_network};
@@ -115,9 +111,6 @@ impl Checker {
                 return Ok(());
             }
         }
-        if has_quorum(&unheard) && is_attested(old, trust.epoch_start()).await {
-            return Ok(());
-        }
         let urls = |servers: &[usize]| Vec::from_iter(servers.iter().map(|&server| &*addresses[server].url)).join(", ");
         let forgeable = Vec::from_iter((0..addresses.len()).filter(|&server| !is_authentic(&addresses[server])));
         let vouching = "If you know that these validators have not been replaced, start this once with --vouch";
@@ -131,21 +124,6 @@ impl Checker {
             return Ok(());
         }))
     }
-}
-
-/// Whether a publisher that `file` names says now that the epoch has not ended. The file's clients would take the same word.
-async fn is_attested(file: &Network, epoch_start: Hash) -> bool {
-    let root = Hash(rand::random());
-    let attests = async |publisher: &Publisher| {
-        let servers =
-            Servers::new(&Network { servers: vec![ServerAddress { url: publisher.url.clone() }], ..file.clone() })
-                .ok()?;
-        let call = Call { bytes_max: 1 << 10, ..Call::new(0, Attestation::PUBLISHER_PATH.into(), root.0.into()) };
-        let signature = Signature(timeout(ANSWER_WAIT, servers.send(call)).await.ok()?.ok()?.body[..].try_into().ok()?);
-        publisher.key.signed(&Attestation::message(epoch_start, root), &signature).then_some(())
-    };
-    let answers = FuturesUnordered::from_iter(file.publishers.iter().map(attests));
-    answers.any(|answer| std::future::ready(answer.is_some())).await
 }
 
 /// Returns the notice, the date of the header that proves it, and the latest that the network's time can be.
@@ -187,7 +165,7 @@ fn wall_time() -> Timestamp {
 mod tests {
     use super::*;
     use axum::{Router, body::Bytes, extract::RawQuery, routing::get};
-    use troth_model::{Request, SecretKey};
+    use troth_model::Request;
     use troth_testkit::TestChain;
 
     /// A chain whose first epoch has ended by replacing so many validators.
@@ -235,37 +213,6 @@ mod tests {
         {
             let servers = Servers::new(&file_of(chain, &[chain; 12]).await).unwrap();
             assert_eq!(read_notice(&servers).await.err().map(|error| error.to_string()), failure);
-        }
-    }
-
-    /// A publisher that the file names by `named`, and that answers each root with `sign`.
-    async fn peer(named: &SecretKey, sign: impl Fn(Hash) -> Signature + Clone + Send + Sync + 'static) -> Publisher {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        let attest = move |root: Bytes| std::future::ready(sign(Hash(root[..].try_into().unwrap())).0.to_vec());
-        tokio::spawn(axum::serve(listener, Router::new().fallback(attest)).into_future());
-        Publisher { key: named.public(), url, file_url: None }
-    }
-
-    #[tokio::test]
-    async fn after_a_gap_only_a_named_publishers_fresh_word_for_this_very_epoch_stands_in_for_an_address() {
-        let (own, other) = (replacing(1), replacing(12));
-        let (own_start, other_start) = (own.trust.epoch_start(), other.trust.epoch_start());
-        let key = |seed| SecretKey::from_seed([seed; 32]);
-        for (signer, epoch_start, is_replayed, agreeing, is_confirmed) in [
-            (1, own_start, false, 9, true),
-            (1, own_start, false, 8, false),
-            (2, own_start, false, 11, false),
-            (1, other_start, false, 11, false),
-            (1, own_start, true, 11, false),
-        ] {
-            let sign = move |root| {
-                key(signer).sign(&Attestation::message(epoch_start, if is_replayed { Hash::default() } else { root }))
-            };
-            let file = file_of(&own, &[vec![&own; agreeing], vec![&other; 12 - agreeing]].concat()).await;
-            let file = Network { publishers: vec![peer(&key(1), sign).await], ..file };
-            let checker = Checker::resuming(&file, false).unwrap();
-            assert_eq!(checker.confirm(&file, &file, &own.trust).await.is_ok(), is_confirmed);
         }
     }
 

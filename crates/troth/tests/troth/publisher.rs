@@ -91,10 +91,7 @@ fn a_publisher_whose_last_check_has_run_out_needs_every_address_or_its_operators
     let dated = published(&site, OWN_FILE).checked.unwrap();
     assert!((280..300).contains(&dated.until.since(dated.at).as_secs()), "{dated:?}");
     until("a visit takes one call", || visit(&site.network()) == (0, 1));
-    let second = ["cluster", "publish", "net/publisher-1/network.json"];
-    let second = Stopping(site.troth(&second).stderr(std::process::Stdio::null()).spawn().unwrap());
-    until("a second one takes its word", || published(&site, "net/publisher-1/network.json").checked.is_some());
-    drop((second, vouched));
+    drop(vouched);
     assert_eq!(visit(&site.network()), (0, 4));
 
     let resumed = publish(&mut site, 12, &[]);
