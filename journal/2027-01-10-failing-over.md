@@ -51,3 +51,11 @@ The benchmark's hint comes over plain HTTP, so a real installed client would wai
 - In the seconds of the fault, a native client whose open connection leads into a lost site waited up to 7.9 s, and a write that was under way up to 6.6 s. Neither fetches a hint.
 - A server that answers `/livez` and holds writes still costs each 2 s.
 - Without a publisher, or without a `file_url`, an installed client's queries wait as before.
+
+## An independent review
+The promise check's `quick` scenario held every promise. None of the tests of narrow links gives its client a hint, so we ran the 71 in `spoilers` once with a calm hint for every scripted phone, and all passed.
+Clients of Troth 0.2.1 and of this version read and wrote on the servers of both. Three writes after a pause made one call of `/livez`.
+
+- **A hint overrules a slow handshake.** The publisher speaks for the servers, and not for the client's own link. A new native client on a slow link therefore makes four calls where it made one. The scripted phones have no handshakes, so that cost is unmeasured.
+- **The 7.9 s, by reading the schedule.** A client counts as connected for 60 s after a reply, and so neither fetches a hint nor acts on one. If its hedge also goes into the lost site, the ignored handshake looks like a full link, and the turns become 5 s.
+  Letting connected clients act on hints would cure that. But a hint can be 300 s old, so at the start of an overload they would all hedge without a budget. That needs a run of `scripts/overload` first.
