@@ -15,6 +15,8 @@ use troth_model::{Height, Version};
 
 /// Only a batch of a single group may be larger. So many of Openhand's payments stay within the limit on work.
 const BATCH_MAX: Size = Size { rows: 1500, bytes: 200 << 10 };
+/// The same beside Openhand's materialized views, where a payment may change six groups that no other in its batch has changed.
+const BATCH_MAX_BESIDE_VIEWS: Size = Size { rows: 700, ..BATCH_MAX };
 /// What a batch takes of the link beyond its rows.
 const BATCH_OVERHEAD: usize = TRANSACTION_OVERHEAD + ENVELOPE_BYTES;
 /// The file is read on while at most so many batches are unsigned. The last is still being filled.
@@ -48,6 +50,9 @@ pub struct Progress {
     /// Whether each transaction must wait for the one before it, since it asserts that nothing was written after that.
     #[borsh(skip)]
     pub is_serial: bool,
+    /// Whether the table has materialized views, which make each row take more work.
+    #[borsh(skip)]
+    pub has_views: bool,
     /// That of the rounds that were settled while a later one was on its way.
     #[borsh(skip)]
     last_commit: Option<Version>,
@@ -135,7 +140,7 @@ impl Progress {
         let size = group.size();
         if let Some(Batch { groups, signed: None, open_size: Some(so_far), stage: shared_stage }) =
             self.batches.last_mut()
-            && (*so_far + size).fits(BATCH_MAX)
+            && (*so_far + size).fits(if self.has_views { BATCH_MAX_BESIDE_VIEWS } else { BATCH_MAX })
         {
             *so_far = *so_far + size;
             shared_stage.take_if(|shared| *shared != stage);

@@ -177,6 +177,7 @@ impl Import<'_> {
             let hash = plan.hash(&source.filled_places)?;
             if !is_resumed || progress.plan_hash == hash {
                 (progress.plan_hash, progress.keeps_order) = (hash, plan.keeps_order);
+                progress.has_views = self.table.materialized_views().next().is_some();
                 return Ok(Some(plan));
             }
         }

@@ -22,7 +22,9 @@ pub enum Rules {
     Plain,
     /// [`SOLVENCY`] as well.
     Solvent,
-    /// [`SOLVENCY`], [`SAFEGUARDS`], [`CLOSED_BOOKS`] and [`NAMES`]. A ledger must be made [`crate::workload::Ledger::with_own_ids`].
+    /// [`SOLVENCY`] and [`VIEWS`].
+    Audited,
+    /// Those, [`SAFEGUARDS`], [`CLOSED_BOOKS`] and [`NAMES`]. A ledger must be made [`crate::workload::Ledger::with_own_ids`].
     Safeguarded,
 }
 
@@ -34,6 +36,9 @@ pub fn catalogue(rules: Rules) -> Catalogue {
     }
     if rules == Rules::Safeguarded {
         schema.read(&[SAFEGUARDS, CLOSED_BOOKS, NAMES].concat()).expect("the example is valid");
+    }
+    if matches!(rules, Rules::Audited | Rules::Safeguarded) {
+        schema.read(VIEWS).expect("the example is valid");
     }
     schema.finish()
 }

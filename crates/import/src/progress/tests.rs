@@ -29,6 +29,21 @@ fn a_full_batch_of_payments_leaves_room_for_the_longer_paths_of_a_large_table() 
 }
 
 #[test]
+fn a_full_batch_of_scattered_payments_leaves_room_beside_the_views() {
+    let catalogue = troth_testkit::openhand::catalogue(troth_testkit::openhand::Rules::Audited);
+    let entries = catalogue.find("entries").unwrap().0;
+    let payment = |n: i64| {
+        let id = n.wrapping_mul(0x1e37_79b9_7f4a_7c15) & i64::MAX;
+        let numbers = [id, 0, n % 50, 1, id % 99_991, 1_800_000_000 + id % 77_777_777, id % 20_011, n % 12, id % 61];
+        Vec::from_iter(numbers.map(Value::Int).into_iter().chain(["".into()]))
+    };
+    let mut progress = Progress { has_views: true, ..Progress::default() };
+    (1..=5000).for_each(|line| assert_eq!(progress.take(single(line)), []));
+    let rows = Vec::from_iter((0..progress.batches[0].groups.len() as i64 * 3 / 2).map(payment));
+    assert!(!troth_database::Rehearsal::new(catalogue, entries).unwrap().is_too_much_work(&rows).unwrap());
+}
+
+#[test]
 fn a_line_that_was_rejected_before_an_earlier_one_committed_is_tried_again() {
     let mut progress = Progress::default();
     (2..6).for_each(|line| assert_eq!(progress.take(single(line)), []));

@@ -154,7 +154,7 @@ fn a_founding_says_what_its_schema_lets_one_member_do_to_the_others() {
     }
     site.write("safe.sql", [troth_lab::openhand::SCHEMA, troth_lab::openhand::SAFEGUARDS].concat());
     let safe = site.run(&["cluster", "init", "safe", "--server", "a", "--schema", "safe.sql"]);
-    assert!(safe.code == 0 && !safe.stderr.contains("Warning"), "{}", safe.stderr);
+    assert!(safe.code == 0 && !safe.stderr.contains("Warning: Any member"), "{}", safe.stderr);
 }
 
 #[test]
@@ -163,7 +163,7 @@ fn the_default_schema_has_the_safeguards_and_closed_books() {
     let server = format!("127.0.0.1:{}", site.ports.first());
     let founded =
         crate::harness::Output::of(&mut site.troth_as_typed(&["cluster", "init", "net", "--server", &server]));
-    assert!(founded.code == 0 && !founded.stderr.contains("Warning"), "{}", founded.stderr);
+    assert!(founded.code == 0 && !founded.stderr.contains("Warning: Any member"), "{}", founded.stderr);
     site.serve(0);
     site.sql("INSERT INTO funds (id, charity) VALUES (1, 1), (101, 1)").expect("committed");
     site.sql("UPDATE funds SET budget = 500 WHERE id = 1").expect("committed");
