@@ -71,6 +71,10 @@ Medians, `min` and `max`, conditions with arithmetic on a key, and views of the 
   `EXISTS` and correlated subqueries, with odd bounds in `HAVING`, and each has the rows that it has without views.
 - **`troth dump` listed a dropped view** with an empty name, since it was written beside this change. It now uses `listed_views`.
 - **Fewer rows fit in a transaction.** Beside 200,000 rows, one transaction inserted 2,000 payments of random funds, payees and countries without views.
-  With them 1,300 fitted if they were dated within a month, and 1,000 if within 900 days. The importer splits a batch that is rejected, and the manual now gives the ratio.
+  With them 1,300 fitted if they were dated within a month, and 1,000 if within 900 days. Each of the importer's full batches of 1,500 would be rejected once, so beside views it now sends 700.
 - **The first download** went 1,238 bytes over its ceiling. Deferring the messages of failed answers and the lowering of arithmetic paid for that.
   Deferring all of `Lowering::expression` did not work, since the planner tries it on the two columns of every join.
+- **Faults held.** The seeded test of features passed on a new network, and on one that Troth 0.2.1 founded, upgraded one validator at a time and voted to rules 4.
+  Views were built there across a reboot, a pause, a crash, a restore and changes of committee. An earlier run of that second seed timed out under rules 3, on a machine with a load of 600.
+- **The cost in processor time is still open.** Reading ahead would hide waits and save no work, and dropping a view would lose questions that the target of four in five at 80M rows is computed to need.
+  The benchmark and the demo now have the views, so the next run on a quiet machine will show their share of a whole row.
