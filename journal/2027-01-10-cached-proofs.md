@@ -59,8 +59,53 @@ Each row is one run of `scripts/appeal`. The quiet machine had 32 cores, 2M rows
 | Saturated | 3,000, with nginx paused and then stopped | 823 | 4% | | 107. The load had fallen behind before the pause. |
 | Saturated | The same faults at 500, which the machine could carry | 496 | 19% | | 0 |
 
-**The collapse is not explained by a measurement.** It began within seconds of the first visitors. The load then took 23 cores and ran 4 s late, while nginx took under one and the mirror about one.
-nginx logged that the mirror had reset its TLS handshakes. The likely course is that a late or failed cache sent visitors to the validators, each with a handshake, and that those saturated the load, so that every later reply looked late too.
+The first script went from idle to its peak at once, had TLS between nginx and the mirror, listed that mirror among the servers, and gave the load few threads. Mending those four did not end the collapse. The review below measured it.
 
-The first script went from idle to its peak at once, had TLS between nginx and the mirror, listed that mirror among the servers, and gave the load few threads. Today's rises for 10 s, and has none of the other three. **It has not run on a quiet machine.**
-If it still collapses, the next steps are a cheaper load, and a mirror that admits a cache's burst of connections from one address. Real visitors that all pass a late cache by would overload the validators too, and with them the time readings that the cache depends on.
+## An independent review
+
+**The verifier held.** A copy is linked only through a parent that the second reply proves to descend from the floor, and the reading signs the client's own nonce, whichever URL was asked.
+New tests with real servers bring a client through a change of epoch and stop it at a named restart, behind an honest cache and behind one that replays its first reply for ever.
+The lab's liars passed every GET on unchanged. They now lie to it, and four of their lies are caught in a cache.
+
+**J1's new test was weaker than the old one.** It had three of the six false readings, and none with stamps by the liars' own keys. It also never had every address lie. It now has both, and passed with no change to the client.
+
+**Three kinds of private value reached a cache** under default settings. Each has a test that failed before its fix.
+
+| Query | How it leaked |
+|---|---|
+| `count(*) FILTER (WHERE party = 5)` | The planner makes the 5 an edge of a band, and only conditions were looked at. |
+| `WHERE _since = 7` | Hidden columns were skipped. |
+| `WHERE fund = (SELECT max(fund) ... WHERE id = 1)` | The second query compares only `fund`, but with a value that the private one has found. A later query now goes to a cache only if the one before it came from one. |
+
+### Why the appeal collapses
+
+Each row is on a quiet machine of 32 cores, with 5,000 writes a second. The first four are of the `daily` build, with 500,000 rows and think times of 1 s, and have a `perf` record of the whole machine. The manual has the release build's runs.
+
+| Offered | Answered | The load's cores | The search for a free port, as a share of the machine |
+|---|--:|--:|--:|
+| 40,000 | 6,494 | 24.6 | 6%. Clearing fresh pages took 14%. |
+| 70,000 | 3,056 | 27.6 | 50% |
+| 102,000 | it was stopped | | 83% |
+| 30,000, with nginx paused for 5 s | 28,716 before, and 8,645 in the pause | | 8% |
+
+The machine is simply too small. At 36,000 a second a query costs the load 360 µs, nginx 136 µs and Troth 115 µs, so 100,000 would take about 60 cores, if the costs stayed the same. They fall a little with the rate: Troth's was 162, 115 and 92 µs at 12,000, 36,000 and 46,000.
+Once the cores are full, the cache is late or the mirror resets nginx's connections. Which limit of the mirror does that was not found out. Every visitor then connects to the validators, all from one address, whose 28,000 ports for each server run out.
+The kernel's search for a port (`__inet_hash_connect` and `__inet_check_established`) then keeps the cores full. That last step is the load's alone, since real visitors have their own addresses and cores. The charities' writes share those processes and sockets, and fail with them.
+So these runs do not show what the validators would do under such a crowd. This is AP1 among the known issues.
+
+With nginx paused at 12,000 a second, the validators took the whole crowd, nothing failed, and the writes' p99 went from 441 to 445 ms. At 30,000, 28,135 requests failed, and the first for want of a socket in the load. The writes were back to normal within 15 s.
+The load stayed 4 s late after that, probably because visitors that needed no socket queued for one. They now pass that queue. nginx now also keeps its connections to the mirror when clients give up, and repeats a call that was dropped. What each of these three gains by itself was not measured.
+nginx sometimes logs that a cache file "has too long header". No query failed by it.
+
+The script's defaults are now those of the runs that held: 36,000 a second, a million rows and 10 s.
+
+### What 500,000 a second would need
+
+This is scaled from the runs at 36,000 and from that of mirrors alone, and is not measured.
+
+| | Troth's cores | nginx's cores, without TLS | Sent to clients |
+|---|--:|--:|--:|
+| Behind caches | 58 | 68 | 45 Gbit/s |
+| From mirrors alone | 110 | | 43 Gbit/s |
+
+The mirror takes about 72 µs for each query, although it proves only one hot query in many. Every query still costs it one HTTP request for the reading, and one in ten a whole query for the descent. To reach 35 µs, something at the cache would have to batch the nonces, as a mirror does.
