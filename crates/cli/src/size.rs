@@ -17,14 +17,16 @@ const DAYS_PER_YEAR: f64 = 365.25;
 const DAYS_PER_RENEWAL: f64 = 2.0;
 
 /// What a server's store and log take, as measured on Openhand's schema with random ids. `docs/quotas.md` says how.
+///
+/// The disk's figures come to 433 bytes a row, which a packed store takes once writes have unpacked its busy parts.
 mod measured {
     /// A row in one index takes this much of the disk, and this share of its own bytes.
-    pub const DISK_PER_ENTRY: f64 = 15.0;
-    pub const DISK_PER_ROW_BYTE: f64 = 0.7;
+    pub const DISK_PER_ENTRY: f64 = 12.0;
+    pub const DISK_PER_ROW_BYTE: f64 = 0.5;
     /// A transaction leaves its receipt, and an old version of its member's quota.
-    pub const DISK_PER_TRANSACTION: f64 = 186.0;
+    pub const DISK_PER_TRANSACTION: f64 = 115.0;
     /// The headers, with or without writes.
-    pub const DISK_PER_DAY: f64 = 59e6;
+    pub const DISK_PER_DAY: f64 = 33e6;
     /// What the server's memory must grow by for a row in one index. A transaction counts as three of those.
     pub const MEMORY_PER_ENTRY: f64 = 7.0;
     pub const ENTRIES_PER_TRANSACTION: f64 = 3.0;
