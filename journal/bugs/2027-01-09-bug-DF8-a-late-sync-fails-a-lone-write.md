@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # DF8: a lone write fails if its Sync is late
@@ -17,3 +17,7 @@ state: partly fixed
 ## A Sync that is on its way
 
 The proxy now [waits for it](2027-01-09-bug-DB9-a-lone-write-failed-at-certain-lengths.md), which covers pg8000. A driver that awaits the rows first is still refused, until a transaction can know its generated values at once.
+
+## Fixed
+
+Under rules 4 a transaction [generates its own values](../2027-01-10-a-transaction-generates-its-own-values.md), so it no longer matters whether the write is alone. The test is an ordinary one now.

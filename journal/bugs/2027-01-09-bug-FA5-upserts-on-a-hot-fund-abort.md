@@ -27,3 +27,8 @@ The browser's second download stays under its ceiling, because two sorts of `RET
 
 **What is left.** An upsert still counts as a read if it inserts a row, or if the client must look at the existing values: for `coalesce`, `greatest` or `CASE`, for its `WHERE`, or for `RETURNING` in a transaction. Validators have no such functions, and no insert that gives way.
 `an_upsert_that_only_the_client_can_compute_commits_on_a_hot_row` is expected to fail.
+
+## Upserts on validators
+
+Under rules 4, validators [run the upsert](../2027-01-10-a-transaction-generates-its-own-values.md#upserts), also if it inserts. The test is now `an_upsert_that_chooses_between_values_commits_on_a_hot_row`, and passes.
+A text function in `SET` and a `RETURNING` that could fail still count as reads.

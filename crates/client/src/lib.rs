@@ -44,7 +44,7 @@ pub use native::{
 #[doc(hidden)]
 pub use native::{Environment, Simulator};
 pub use now::Now;
-pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress};
+pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress, WantedIds};
 pub use platform::{Platform, SharedClient};
 pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
 pub use subscription::{Change, Subscription};

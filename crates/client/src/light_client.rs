@@ -6,6 +6,7 @@ mod cross_check;
 mod following;
 mod hints;
 mod liveness;
+mod reserving;
 mod schema;
 mod writing;
 
@@ -27,7 +28,7 @@ use std::{
     time::Duration,
 };
 use troth_model::{Catalogue, Datum, Header, Height, Query, Timestamp};
-use troth_sql::{Heading, Plan};
+use troth_sql::{Heading, Plan, Writer};
 use troth_verify::{ScanResults, Verified};
 
 /// So that two phones do not pass one reading back and forth, and round its time down at each turn.
@@ -43,6 +44,8 @@ pub struct LightClientOn<D> {
     pub(crate) platform: Arc<D>,
     client: Arc<SharedClient>,
     backoff: Arc<Mutex<Backoff>>,
+    /// See [`Self::writer`].
+    writers: Arc<Mutex<Vec<Writer>>>,
     /// When the write began, if this is [`Self::for_one_write`].
     write_began: Option<Duration>,
 }
@@ -64,7 +67,13 @@ impl<D: Platform> LightClientOn<D> {
         let client = SharedClient(Client::new(signature_cache, servers, limits, platform.random()).into());
         let [a, b, c, d, e, f, g, h, ..] = platform.random();
         let backoff = Mutex::new(Backoff::new(u64::from_le_bytes([a, b, c, d, e, f, g, h])));
-        Self { client: client.into(), backoff: backoff.into(), platform: platform.into(), write_began: None }
+        Self {
+            client: client.into(),
+            backoff: backoff.into(),
+            platform: platform.into(),
+            writers: Arc::default(),
+            write_began: None,
+        }
     }
 
     /// The same phone, except that all its requests share one timeout, which starts now unless it has started already.
@@ -83,8 +92,14 @@ impl<D: Platform> LightClientOn<D> {
     /// The same, for a write that `began` then by the device's monotonic clock.
     #[must_use]
     pub fn for_write_since(&self, began: Duration) -> Self {
-        let Self { platform, client, backoff, .. } = self;
-        Self { platform: platform.clone(), client: client.clone(), backoff: backoff.clone(), write_began: Some(began) }
+        let Self { platform, client, backoff, writers, .. } = self;
+        Self {
+            platform: platform.clone(),
+            client: client.clone(),
+            backoff: backoff.clone(),
+            writers: writers.clone(),
+            write_began: Some(began),
+        }
     }
 
     /// The client's limits, with as much of the timeout as is left.
@@ -172,6 +187,10 @@ impl<D: Platform> LightClientOn<D> {
 
     /// Asks for at least one more reply towards `reading`, which must not be complete.
     pub async fn next_page(&self, reading: &mut PagedQuery) -> Result<Page, Error> {
+        #[cfg(feature = "native")]
+        if let Some(secret) = reading.wanted_ids().and_then(|wanted| wanted.writer.secret().cloned()) {
+            Box::pin(self.reserve_ids(reading, |message| std::future::ready(Some(secret.sign(&message))))).await;
+        }
         reading.forget_tasks();
         let deadline = self.now().steady.saturating_add(self.limits().timeout);
         // An earlier call was dropped in the middle of a computation.

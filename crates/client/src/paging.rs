@@ -27,6 +27,8 @@ mod time_budget;
 use crate::{Accepted, CacheUse, Failure, Fault, Now, Warrant};
 use byte_budget::ByteBudget;
 pub(crate) use checked_write::{CheckSetup, FailedReads};
+pub(crate) use planned_write::Signing;
+pub use planned_write::WantedIds;
 pub use progress::Progress;
 pub use requests::PageRequest;
 use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};

@@ -57,7 +57,12 @@ impl Price {
     }
 
     pub fn of_expression(expression: &Expression) -> Self {
-        Self::comparisons(2 * expression.size(), 0)
+        if !expression.has_call() {
+            return Self::comparisons(2 * expression.size(), 0);
+        }
+        // Each part may be a long constant or a long column, and be compared with another.
+        let size = expression.size();
+        Self { per_32_bytes: size as u64, ..Self::comparisons(2 * size, encoded_length(expression)) }
     }
 
     /// An old version is tested twice: as it is, and as it was while it was live.
@@ -76,6 +81,7 @@ impl Price {
             | RuleKind::NoUpdate
             | RuleKind::NoDelete
             | RuleKind::NoUpdateOf(_)
+            | RuleKind::Actions(_)
             | RuleKind::OwnedBy(_) => Self::comparisons(1, 0),
             // The row is copied to make room for the block's time.
             RuleKind::Check(condition) if condition.mentions(ColumnId::NOW) => {

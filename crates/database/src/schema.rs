@@ -3,7 +3,9 @@
 use crate::price::Price;
 use troth_model::{
     Catalogue, Era, Index, MaterializedView, RuleKind, Table, TableId, TrieId,
-    system::{approvals, capacity, epochs, jobs, key_scopes, members, proposals, quotas, servers, sites, witnesses},
+    system::{
+        approvals, capacity, epochs, id_ranges, jobs, key_scopes, members, proposals, quotas, servers, sites, witnesses,
+    },
 };
 use troth_trie::{Shape, StoreError};
 
@@ -33,6 +35,7 @@ pub struct Schema {
     pub sites: Option<TableId>,
     /// `None` before rules 4.
     pub witnesses: Option<TableId>,
+    pub id_ranges: Option<TableId>,
 }
 
 #[derive(Clone, Copy)]
@@ -55,6 +58,8 @@ pub struct Constraints {
     pub of_index_conditions: Price,
     /// The foreign keys that refer to the table: whose they are, and their numbers among its rules.
     pub referrers: Vec<(TableId, usize)>,
+    /// One for each of its rules.
+    pub actions: Vec<troth_model::ReferentialActions>,
 }
 
 impl Schema {
@@ -83,6 +88,7 @@ impl Schema {
             capacity: governance_table(&catalogue, capacity::NAME),
             sites: governance_table(&catalogue, sites::NAME),
             witnesses: governance_table(&catalogue, witnesses::NAME),
+            id_ranges: governance_table(&catalogue, id_ranges::NAME),
             quotas,
             key_scopes,
             governance,
@@ -164,10 +170,11 @@ impl GovernanceTables {
 }
 
 fn constraints_of(tables: &[Table]) -> Vec<Constraints> {
-    let own = |table| Constraints {
+    let own = |table: &Table| Constraints {
         price: Price::of_rules(table),
         of_index_conditions: Price::of_index_conditions(table),
         referrers: Vec::new(),
+        actions: table.rules.iter().map(|rule| table.actions_of(rule)).collect(),
     };
     let mut all = Vec::from_iter(tables.iter().map(own));
     for (child, table) in (0..).map(TableId).zip(tables) {

@@ -14,7 +14,7 @@ use std::sync::{
 };
 use tokio::sync::Mutex;
 use troth_client::TransactionBuilder;
-use troth_sql::{Command, SavepointAction, Writer};
+use troth_sql::{Command, SavepointAction};
 
 const ENDED: &str = "this transaction has ended: it was signed, another task used it, or a statement failed, was \
                      cancelled or was not awaited; begin again";
@@ -33,10 +33,11 @@ pub struct Transaction {
 #[uniffi::export]
 impl Phone {
     /// With the `key` that will sign it, a write to another member's row is rejected at once, and not only at the commit.
+    /// The transaction can then also generate its own ids and UUIDs.
     #[uniffi::method(default(key = None))]
     pub fn begin(self: Arc<Self>, key: Option<Arc<Key>>) -> Transaction {
         let mut draft = TransactionBuilder::default();
-        key.into_iter().for_each(|key| draft.set_writer(Writer::new(key.0.public())));
+        key.into_iter().for_each(|key| draft.set_writer(self.core.signing_writer(&key.0)));
         Transaction { phone: self, draft: Some(draft).into(), unfinished: 0.into() }
     }
 }

@@ -6,6 +6,7 @@
 
 pub(crate) mod condition;
 pub(crate) mod expression;
+pub(crate) mod function;
 mod implication;
 pub(crate) mod order;
 pub(crate) mod over;

@@ -76,6 +76,12 @@ pub struct Rules {
     pub has_materialized_views: bool,
     /// Whether the members can agree on a [`crate::WitnessList`].
     pub lists_witnesses: bool,
+    /// Whether a member can reserve ids, and has UUIDs of its own, so that a transaction can generate its values itself.
+    pub has_reserved_values: bool,
+    /// Whether a block may hold an upsert, and a `SET` may call an [`crate::Function`].
+    pub has_conditional_writes: bool,
+    /// Whether a foreign key may be deferred, or have actions such as `ON DELETE CASCADE`.
+    pub has_referential_actions: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -134,6 +140,9 @@ impl Rules {
         has_sites: false,
         has_materialized_views: false,
         lists_witnesses: false,
+        has_reserved_values: false,
+        has_conditional_writes: false,
+        has_referential_actions: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -193,6 +202,9 @@ impl Rules {
         has_sites: true,
         has_materialized_views: true,
         lists_witnesses: true,
+        has_reserved_values: true,
+        has_conditional_writes: true,
+        has_referential_actions: true,
         ..*Self::V3
     };
 
@@ -212,6 +224,9 @@ impl Rules {
             && self.has_sites
             && self.has_materialized_views
             && self.lists_witnesses
+            && self.has_reserved_values
+            && self.has_conditional_writes
+            && self.has_referential_actions
     }
 
     /// The alphabet of the constraints and views that are declared under these rules.

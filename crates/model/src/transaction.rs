@@ -13,11 +13,12 @@ pub(crate) mod scope;
 pub(crate) mod servers;
 pub(crate) mod signer;
 pub(crate) mod site;
+pub(crate) mod upsert;
 pub(crate) mod witness_list;
 
 use crate::{
     ColumnId, Condition, Consent, Domain, Expression, Governance, Guard, Hash, History, KeyScope, Malformed, PublicKey,
-    Reads, Rules, SecretKey, Signature, TableId, Timestamp, TransactionId, Value, digest,
+    Reads, Rules, SecretKey, Signature, TableId, Timestamp, TransactionId, Upsert, Value, digest,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -47,6 +48,7 @@ pub enum Statement {
     } = 0,
     Update {
         table: TableId,
+        #[borsh(deserialize_with = "Expression::read_set")]
         set: Vec<(ColumnId, Expression)>,
         condition: Condition,
     } = 1,
@@ -79,6 +81,13 @@ pub enum Statement {
         key: PublicKey,
         scope: KeyScope,
     } = 8,
+    Upsert(Box<Upsert>) = 168,
+    /// Sets the next `count` ids of an identity column aside for the signer's member. See [`crate::system::id_ranges`].
+    ReserveIds {
+        table: TableId,
+        column: ColumnId,
+        count: u16,
+    } = 169,
 }
 
 /// A transaction with a signature that may not have been checked yet. Cloning one is cheap.
@@ -103,7 +112,35 @@ impl Statement {
     pub fn written_table(&self) -> Option<TableId> {
         match self {
             Self::Insert { table, .. } | Self::Update { table, .. } | Self::Delete { table, .. } => Some(*table),
+            Self::Upsert(upsert) => Some(upsert.table),
             _ => None,
+        }
+    }
+
+    /// The condition that finds the rows which it may replace.
+    pub fn condition(&self) -> Option<&Condition> {
+        match self {
+            Self::Update { condition, .. } | Self::Delete { condition, .. } => Some(condition),
+            Self::Upsert(upsert) => Some(&upsert.key),
+            _ => None,
+        }
+    }
+
+    /// The rows that it may insert.
+    pub fn rows(&self) -> &[Vec<Value>] {
+        match self {
+            Self::Insert { rows, .. } => rows,
+            Self::Upsert(upsert) => std::slice::from_ref(&upsert.row),
+            _ => &[],
+        }
+    }
+
+    /// What it may assign to the rows that it replaces.
+    pub fn set(&self) -> &[(ColumnId, Expression)] {
+        match self {
+            Self::Update { set, .. } => set,
+            Self::Upsert(upsert) => &upsert.set,
+            _ => &[],
         }
     }
 }
@@ -165,6 +202,15 @@ impl SignedTransaction {
             return Ok(());
         }
         self.try_transaction()?.statements.iter().try_for_each(|statement| match statement {
+            Statement::ReserveIds { .. } if !rules.has_reserved_values => {
+                Err(Malformed("transaction: reserving ids needs version 4 of the rules"))
+            }
+            _ if !rules.has_conditional_writes
+                && (matches!(statement, Statement::Upsert(_))
+                    || statement.set().iter().any(|(_, to)| to.has_call())) =>
+            {
+                Err(Malformed("transaction: validators run upserts and CASE only under version 4 of the rules"))
+            }
             Statement::Govern(Governance::RevokeVote(_)) if !rules.has_revocable_votes => {
                 Err(Malformed("transaction: REVOKE APPROVAL and REVOKE CONSENT need version 3 of the rules"))
             }

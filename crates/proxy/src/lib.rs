@@ -56,7 +56,7 @@ pub fn serve(
     runtime: Runtime,
     note: fn(&str),
 ) -> ! {
-    let writer = key.as_ref().map(|key| Writer::new(key.public()));
+    let writer = key.as_ref().map(|key| light_client.signing_writer(key));
     let proxy = Arc::new(Proxy { light_client, key, writer, runtime, clients: Default::default(), note });
     loop {
         let served = listener.accept().and_then(|(socket, _)| {

@@ -322,7 +322,7 @@ impl<'a> Session<'a> {
     /// Returns its tag.
     fn write(&mut self, statements: Vec<Statement>, is_last: bool) -> Checked<String> {
         let verb = match statements.first() {
-            Some(Statement::Insert { .. }) => "INSERT",
+            Some(Statement::Insert { .. } | Statement::Upsert(_) | Statement::ReserveIds { .. }) => "INSERT",
             Some(Statement::Update { .. }) => "UPDATE",
             Some(Statement::Delete { .. }) => "DELETE",
             Some(Statement::Authorise { .. }) => "GRANT",
@@ -336,7 +336,12 @@ impl<'a> Session<'a> {
             Some(Statement::Guard(_)) | None => "ASSERT",
         };
         self.check_may_write(verb)?;
-        let count = if is_last && !self.transaction.has_written() {
+        // The history would count the rows of a cascade into the same table too.
+        let catalogue = self.ledger.catalogue();
+        let cascades_home = |write: &Statement| {
+            catalogue.cascades_of(write).into_iter().any(|table| Some(table) == write.written_table())
+        };
+        let count = if is_last && !self.transaction.has_written() && !statements.iter().any(cascades_home) {
             self.end().commit_alone(&mut self.ledger, statements)?
         } else {
             let count = self.transaction.write(&mut self.ledger, statements, self.settings.is_repeatable())?;

@@ -157,7 +157,7 @@ impl Transaction {
     fn check_again(&mut self, ledger: &mut Ledger, height: Height) -> Checked<()> {
         let mut draft = TransactionBuilder::default();
         ledger.writer().into_iter().for_each(|writer| draft.set_writer(writer));
-        let Some(reading) = draft.run(Command::Write(self.intent.statements.clone()), &ledger.catalogue())? else {
+        let Some(reading) = draft.check_as_written(self.intent.statements.clone(), &ledger.catalogue()) else {
             return Ok(());
         };
         let warrant = std::mem::take(&mut ledger.warrant);
@@ -223,7 +223,12 @@ impl Transaction {
     ) -> Result<Looked, Failure> {
         let is_repeatable = *self.is_repeatable.get_or_insert(is_repeatable);
         let mut draft = TransactionBuilder::after(self.effects.clone());
-        let seen = writes_seen_by(&command, &self.intent.statements);
+        let has_cascades = self.intent.statements.iter().any(|write| !ledger.catalogue().cascades_of(write).is_empty());
+        let seen = if has_cascades {
+            self.intent.statements.clone()
+        } else {
+            writes_seen_by(&command, &self.intent.statements)
+        };
         let (seen_count, mut rows_written, mut shows_own_writes) = (seen.len(), 0, false);
         let is_write = matches!(command, Command::Write(_) | Command::PlannedWrite(_));
         let fixes_now = !is_repeatable && matches!(&command, Command::Select(plan) if plan.as_of == Moment::Now);
@@ -232,6 +237,7 @@ impl Transaction {
             draft.report_reads();
         }
         ledger.writer().into_iter().for_each(|writer| draft.set_writer(writer));
+        self.now.or(self.date).into_iter().for_each(|now| draft.set_now(now));
         draft.add_checked(seen);
         let pin = self.intent.reads.as_ref().filter(|_| is_repeatable).map(|reads| reads.height);
         let rows = match draft.run(command, &ledger.catalogue()) {
@@ -252,7 +258,9 @@ impl Transaction {
         };
         let rows = rows.map_err(|problem| (problem, draft.failed_reads().cloned()))?;
         let (effects, height) = (is_write.then(|| draft.effects().clone()), draft.height());
-        let TransactionBody { reads, mut statements } = draft.close().map_err(|invalid| (invalid.into(), None))?;
+        let TransactionBody { reads, mut statements, stamped_at } =
+            draft.close().map_err(|invalid| (invalid.into(), None))?;
+        (self.intent.stamped_at, self.now) = (self.intent.stamped_at.or(stamped_at), self.now.or(stamped_at));
         // As in PostgreSQL, a write takes the snapshot too.
         let reads = reads.or(height.filter(|_| is_repeatable).map(|height| Reads { height, ranges: Vec::new() }));
         let writes = statements.split_off(seen_count);
@@ -332,9 +340,7 @@ impl Transaction {
     pub fn commit_alone(self, ledger: &mut Ledger, statements: Vec<Statement>) -> Checked<u64> {
         let (table, inserted) = (replaced(&statements).map(|(table, _)| table), inserted(&statements));
         let version = self.commit_with(ledger, statements)?;
-        let Some(table) = table else { return Ok(inserted) };
-        let plan = counting(ledger, table, Versions::All, Condition::equal(ColumnId::UNTIL, version.0.into()));
-        only_number(ledger.read_after_commit(plan.map(|plan| PagedQuery::new(plan).cached(Some(false))))?)
+        table.map_or(Ok(inserted), |table| count_in_history(ledger, table, ColumnId::UNTIL, version))
     }
 
     /// Adds `statements` without counting their rows, and commits.
@@ -420,6 +426,9 @@ fn writes_seen_by(query: &Command, statements: &[Statement]) -> Vec<Statement> {
     let [Source { scan, .. }] = &sources[..] else { return statements.to_vec() };
     let mut wanted = equalities(&scan.condition);
     for statement in statements {
+        if matches!(statement, Statement::Upsert(upsert) if upsert.table == scan.table) {
+            wanted.clear();
+        }
         if let Statement::Update { table, set, condition } = statement
             && *table == scan.table
         {
@@ -480,6 +489,12 @@ fn counting(ledger: &Ledger, table: TableId, versions: Versions, condition: Cond
     source.reads_versions = condition.mentions(ColumnId::SINCE);
     (source.scan.versions, source.scan.condition) = (versions, condition);
     Ok(plan)
+}
+
+/// How many rows of a table's history have the `version` of the last commit in a hidden `column`.
+pub fn count_in_history(ledger: &mut Ledger, table: TableId, column: ColumnId, version: Version) -> Checked<u64> {
+    let plan = counting(ledger, table, Versions::All, Condition::equal(column, version.0.into()));
+    only_number(ledger.read_after_commit(plan.map(|plan| PagedQuery::new(plan).cached(Some(false))))?)
 }
 
 fn only_number(mut rows: Rows) -> Checked<u64> {

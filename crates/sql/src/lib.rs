@@ -37,6 +37,7 @@ mod syntax;
 mod total;
 mod write_check;
 mod write_plan;
+mod writer;
 
 use std::sync::Arc;
 
@@ -64,8 +65,9 @@ pub use relation::Compound;
 pub use schema::Schema;
 pub use split::Splitter;
 pub use total::Total;
-pub use write_check::{Effects, Violation, WriteCheck, Writer};
-pub use write_plan::{ResolvedWrite, WritePlan};
+pub use write_check::{Effects, Violation, WriteCheck};
+pub use write_plan::{Generation, ResolvedWrite, WritePlan};
+pub use writer::Writer;
 
 /// The version of the way in which a query becomes scans, which a saved answer records.
 ///

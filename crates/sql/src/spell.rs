@@ -198,6 +198,7 @@ fn expression(written: &Expression, scale: i32, column: &impl Fn(ColumnId) -> Le
             Decimal { digits: (*n).into(), scale }.trimmed().to_string()
         }
         Expression::Value(value) => times_ten_to(-scale, constant(&Type::Integer, value)),
+        Expression::Call(..) => unreachable!("no catalogue that calls a function can be decoded"),
         Expression::StartOf(period, time) => {
             let time = match with_decimal_places(time, column) {
                 Some((time, scale)) => expression(time, scale.into(), column),

@@ -18,15 +18,15 @@ mod rehearsal;
 mod row_checks;
 
 use std::mem;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use troth_model::{
-    Catalogue, ColumnId, Condition, Datum, Hash, Order, PublicKey, Range, Reason, Rows, RuleKind, Signer, Sort,
-    Statement, TableId, Timestamp, Value, Versions, row, system, wire,
+    Catalogue, ColumnId, Condition, Datum, Hash, Order, Range, Reason, Rows, RuleKind, Sort, Statement, TableId,
+    Timestamp, Value, Versions, row, system, wire,
 };
 
 use crate::write_plan::{Row, as_rows, greatest_id, whole_rows};
-use crate::{Plan, pushdown};
+use crate::{Plan, Writer, pushdown};
 pub use effects::Effects;
 use gaps::Gap;
 use rehearsal::Rehearsal;
@@ -36,13 +36,6 @@ const JOINT_SIZE_MAX: usize = 1800;
 const JOINT_BYTES_MAX: usize = 64 << 10;
 /// The same for the keys of different indexes. A server proves each side of an OR from its own index only if it is small.
 const JOINT_KEYS_BYTES_MAX: usize = 2 << 10;
-
-/// The key that will sign a transaction. Its clones share what they learn of its member, since a key never changes that.
-#[derive(Clone, Debug)]
-pub struct Writer {
-    key: PublicKey,
-    member: Arc<OnceLock<i64>>,
-}
 
 /// A constraint that a write breaks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,12 +86,6 @@ struct Fetch {
     gap: Option<Gap>,
 }
 
-impl Writer {
-    pub fn new(key: PublicKey) -> Self {
-        Self { key, member: Arc::default() }
-    }
-}
-
 impl WriteCheck {
     /// Without a `writer`, `OWNED BY` is left to validators.
     pub fn new(statements: Vec<Statement>, earlier: Effects, writer: Option<Writer>) -> Self {
@@ -134,7 +121,7 @@ impl WriteCheck {
                 Round::Keys => {
                     let mut rehearsal = Rehearsal::of(self, catalogue, now);
                     if let Some((table, column)) = rehearsal.needs_greatest_id {
-                        let plan = greatest_id(table, rehearsal.table(table), column);
+                        let plan = greatest_id(catalogue, table, column);
                         self.greatest_ids.retain(|(.., greatest)| greatest.is_some());
                         self.greatest_ids.push((table, column, None));
                         return Ok(Some(plan));
@@ -167,15 +154,12 @@ impl WriteCheck {
             return;
         }
         let Some(Fetch { table, gap, .. }) = self.pending.pop() else { return };
+        if table == system::keys::TABLE {
+            return self.writer.iter().for_each(|writer| writer.learn_member(rows.clone()));
+        }
         let rows = as_rows(rows);
         self.gaps.extend(gap.map(|gap| gap.ended_by(rows.first())));
-        for row in rows {
-            if table != system::keys::TABLE {
-                self.found.push((table, row));
-            } else if let Some((writer, signer)) = self.writer.as_ref().zip(Signer::from_row(&row::cells(&row))) {
-                _ = writer.member.set(signer.member);
-            }
-        }
+        self.found.extend(rows.into_iter().map(|row| (table, row)));
     }
 
     /// The effects of all the transaction's writes, if these have passed.
@@ -204,8 +188,8 @@ impl WriteCheck {
             }
         }
         self.relevant.clone_from(&self.pending);
-        if let Some(writer) = self.writer.as_ref().filter(|writer| has_owner && writer.member.get().is_none()) {
-            let condition = Condition::equal(system::keys::KEY, Value::Bytes(writer.key.0.into()));
+        if let Some(writer) = self.writer.as_ref().filter(|writer| has_owner && writer.member().is_none()) {
+            let condition = writer.own_row();
             self.pending.push(Fetch { table: system::keys::TABLE, condition, limit: None, gap: None });
         }
         self.round = Round::ReplacedRows;
@@ -253,13 +237,7 @@ impl Fetch {
 
 /// The table that a statement writes rows of, with the condition of an UPDATE or a DELETE.
 fn target(statement: &Statement) -> Option<(TableId, Option<&Condition>)> {
-    match statement {
-        Statement::Insert { table, .. } => Some((*table, None)),
-        Statement::Update { table, condition, .. } | Statement::Delete { table, condition } => {
-            Some((*table, Some(condition)))
-        }
-        _ => None,
-    }
+    Some((statement.written_table()?, statement.condition()))
 }
 
 /// A transaction can hold a longer condition than a query can.

@@ -5,27 +5,31 @@
 //! statements and the rows to return. If another write changes what was read, the transaction aborts,
 //! unless it can use [`ResolvedWrite::guarded`].
 //!
-//! Only validators know a row's version, the block's time and a generated UUID. A write that returns those must commit first,
-//! and its rows are then read from the table's history: see [`WritePlan::read_of_written`].
+//! Only validators know a row's version, and any value that the client has not [generated](generating). A write that returns
+//! those must commit first, and its rows are then read from the table's history: see [`WritePlan::read_of_written`].
 
 mod conflict;
+mod generating;
 mod guarded;
 mod identity;
 mod ordering;
 mod source;
 mod trial;
+mod upserts;
 mod written;
 
 use std::sync::Arc;
 
 use troth_model::{
-    Catalogue, Cell, Column, ColumnId, Condition, Datum, Expression, Height, Order, Rows, Statement, Table, TableId,
-    Timestamp, Type, Value, Versions, row,
+    Catalogue, Cell, Column, ColumnId, Condition, Datum, Expression, Height, Order, Rows, Rules, Statement, Table,
+    TableId, Timestamp, Type, Value, Versions, row,
 };
 
+use crate::writer::Writer;
 use crate::{Command, ErrorKind, Formula, Heading, Kind, Operand, Plan, Provenance, SqlError, ValueError};
 
 pub(crate) use conflict::{Assignment, DoUpdate, Holders, OnConflict};
+pub use generating::Generation;
 pub(crate) use identity::greatest_id;
 pub(crate) use source::{Layout, Source};
 
@@ -36,6 +40,7 @@ pub(crate) type Row = Vec<Value>;
 pub struct WritePlan {
     pub table_id: TableId,
     pub(crate) table: Table,
+    pub(crate) rules: &'static Rules,
     /// The INSERT, UPDATE or DELETE without either clause.
     pub statement: Statement,
     pub(crate) on_conflict: Option<OnConflict>,
@@ -49,8 +54,12 @@ pub struct WritePlan {
     /// See [`Plan::labels_as_text`].
     pub labels_as_text: Vec<Type>,
     pub(crate) provenance: Option<Provenance>,
+    /// The time that the client has filled in, if it has.
+    pub stamped_at: Option<Timestamp>,
     /// See [`Self::for_effect`].
     pub(crate) is_for_effect: bool,
+    /// See [`Self::for_generating`].
+    pub(crate) is_in_transaction: bool,
     /// See [`Self::foresee`].
     pub(crate) foreseen_block: Option<(Height, Timestamp)>,
 }
@@ -68,10 +77,11 @@ pub struct ResolvedWrite {
 
 impl WritePlan {
     /// One that has no clause of its own yet.
-    pub(crate) fn new(table_id: TableId, table: &Table, statement: Statement) -> Self {
+    pub(crate) fn new(table_id: TableId, table: &Table, rules: &'static Rules, statement: Statement) -> Self {
         Self {
             table_id,
             table: table.clone(),
+            rules,
             statement,
             on_conflict: None,
             source: None,
@@ -80,7 +90,9 @@ impl WritePlan {
             outputs: Vec::new(),
             labels_as_text: Vec::new(),
             provenance: None,
+            stamped_at: None,
             is_for_effect: false,
+            is_in_transaction: false,
             foreseen_block: None,
         }
     }
@@ -131,6 +143,17 @@ impl WritePlan {
         sources.map(|source| source.scan.table).chain([self.table_id])
     }
 
+    /// Whether it is just its statement, which needs no read.
+    pub fn is_plain(&self) -> bool {
+        let has_read = self.is_computed() || self.has_read_tables;
+        self.is_for_effect && self.outputs.is_empty() && self.on_conflict.is_none() && !has_read
+    }
+
+    /// Whether it can be resolved from no rows.
+    pub fn needs_no_read(&self) -> bool {
+        self.is_plain() || (!self.reads_own_writes() && self.foreseen_identity().is_none())
+    }
+
     pub fn is_computed(&self) -> bool {
         self.source.is_some()
     }
@@ -158,6 +181,9 @@ impl WritePlan {
 
     /// `found` is the answer to [`Self::read`]. `last_id` counts only if there is a [`Self::read_of_greatest_id`].
     pub fn resolve(&self, found: Vec<Vec<Datum>>, last_id: i128) -> Result<ResolvedWrite, ValueError> {
+        if self.returned_placeholders().next().is_some() {
+            return Err(Self::NOT_GENERATED);
+        }
         // An error on the foreseen values says more than a refusal does.
         let needs_ids = self.needs_foreseen_ids(&found, last_id);
         let resolved = self.resolve_rows(found, last_id, !self.is_for_effect || needs_ids == Ok(true))?;
@@ -179,7 +205,10 @@ impl WritePlan {
             (Statement::Insert { rows, .. }, Some(conflict)) => {
                 statements.clear();
                 guarded = self.may_be_guarded(conflict, rows.len()).then(Vec::new);
-                conflict.resolve(self, rows, found, &mut statements, &mut guarded)?
+                let upserts = self.as_upserts(conflict, rows, &found);
+                let written = conflict.resolve(self, rows, found, &mut statements, &mut guarded)?;
+                guarded = upserts.or(guarded);
+                written
             }
             (Statement::Insert { rows, .. }, None) => {
                 statements.retain(|_| !rows.is_empty());
@@ -196,11 +225,15 @@ impl WritePlan {
     }
 
     /// A column that `RETURNING` reads, and whose value is known only once the write has committed.
-    pub fn unforeseeable_column(&self) -> Option<&str> {
-        let mut unknown = self.generated_columns().filter(|&column| Some(column) != self.foreseen_identity());
-        unknown
-            .find(|&column| !self.is_for_effect && self.returns(column))
-            .map(|column| self.table.columns[column.index()].name.as_str())
+    pub fn unforeseeable_column(&self, writer: Option<&Writer>) -> Option<&str> {
+        let unknown = self.returned_placeholders().find(|&column| !self.may_generate(column, writer));
+        unknown.map(|column| self.table.columns[column.index()].name.as_str())
+    }
+
+    /// The columns that `RETURNING` reads before the commit, and whose values are neither known nor foreseen.
+    fn returned_placeholders(&self) -> impl Iterator<Item = ColumnId> {
+        let unknown = self.generated_columns().filter(|&column| Some(column) != self.foreseen_identity());
+        unknown.filter(|&column| !self.is_for_effect && self.returns(column))
     }
 
     /// The write for a caller that reads its rows after the commit, or not at all. It reads nothing beforehand if it need not.
@@ -208,7 +241,7 @@ impl WritePlan {
     /// Returned expressions are kept to be tried, since an error in one must stop the write.
     pub fn for_effect(&self) -> Command {
         let plan = self.with_fallible_outputs();
-        if plan.outputs.is_empty() && plan.on_conflict.is_none() && !plan.is_computed() {
+        if plan.is_plain() {
             return Command::Write(vec![plan.statement]);
         }
         Command::PlannedWrite(plan.into())
@@ -295,6 +328,12 @@ impl WritePlan {
         });
         shown.collect()
     }
+
+    const NOT_GENERATED: ValueError = ValueError::Invalid(
+        ErrorKind::Unsupported,
+        "RETURNING reads a value that only validators can generate, as they must for a time that a CHECK ties to now(); \
+         give the value, or read it after COMMIT",
+    );
 
     /// The memory for the rows that a write reads, and again for those that it returns.
     pub const ROWS_BYTES_MAX: usize = 64 << 20;

@@ -14,7 +14,7 @@ use wasm_bindgen::prelude::*;
 pub struct Reading {
     core: Core,
     /// `None` once it is complete.
-    reading: Option<troth_client::PagedQuery>,
+    pub(crate) reading: Option<troth_client::PagedQuery>,
     /// The transaction that it is part of.
     draft: Option<Rc<RefCell<TransactionBuilder>>>,
 }

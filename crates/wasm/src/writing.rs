@@ -28,7 +28,7 @@ impl Core {
     pub fn begin(&self, signer: &str, for_effect: bool) -> Result<Draft, Thrown> {
         let signer = PublicKey(hex::FromHex::from_hex(signer).map_err(|_| invalid("a public key is 64 hex digits"))?);
         let mut draft = troth_client::TransactionBuilder::default();
-        draft.set_writer(troth_sql::Writer::new(signer));
+        draft.set_writer(self.light_client.writer(signer).reserving(None));
         if for_effect {
             draft.skip_checks();
         }
@@ -114,15 +114,26 @@ impl Draft {
         Ok(reading.map(|reading| Reading::new(&self.core, reading, Some(self.draft.clone()))))
     }
 
+    /// Reserves any ids that `reading` needs before its next step. See [`Self::sign`].
+    pub async fn reserve(&self, reading: &mut Reading, sign: Function, cancelled: Promise) -> Result<(), Thrown> {
+        let Some(reading) = &mut reading.reading else { return Ok(()) };
+        let sign = |message: Vec<u8>| async move { signature_of(&message, &sign).await.ok() };
+        unless(cancelled, self.core.light_client.reserve_ids(reading, sign)).await
+    }
+
     /// `sign` is given a message, and promises its signature.
     pub async fn sign(&self, sign: Function, began_ms: f64, cancelled: Promise) -> Result<Vec<u8>, Thrown> {
         let light_client = self.core.for_write_since(began_ms);
         let intent = self.draft.take().close().map_err(invalid)?;
         let transaction = unless(cancelled, light_client.unsigned(self.signer, intent)).await??;
         let history = light_client.history();
-        let promised = sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(&*transaction.message(history)))?;
-        let signature = Uint8Array::new(&Settled::new(Promise::resolve(&promised)).await?).to_vec();
-        let signature = Signature(signature.try_into().map_err(|_| invalid("a signature is 64 bytes"))?);
+        let signature = signature_of(&transaction.message(history), &sign).await?;
         Ok(transaction.signed_with(history, |_| signature).bytes().into())
     }
+}
+
+async fn signature_of(message: &[u8], sign: &Function) -> Result<Signature, Thrown> {
+    let promised = sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(message))?;
+    let signature = Uint8Array::new(&Settled::new(Promise::resolve(&promised)).await?).to_vec();
+    Ok(Signature(signature.try_into().map_err(|_| invalid("a signature is 64 bytes"))?))
 }

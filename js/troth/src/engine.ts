@@ -25,7 +25,7 @@ export interface Settings {
 /** A transaction, which the engine begins with its first statement. */
 interface DraftId {
   handle: number;
-  signer: string;
+  key: Key;
   /** Whether it only writes, so that its statements need not be checked or return rows. */
   forEffect: boolean;
 }
@@ -74,7 +74,7 @@ export class LocalEngine {
   readonly #instance: Instance;
   readonly #storage: Storage;
   readonly #fetch: typeof fetch;
-  readonly #queries = new Map<number, { reading: Reading; columns: Column[]; keepProof: boolean }>();
+  readonly #queries = new Map<number, { reading: Reading; columns: Column[]; keepProof: boolean; draft?: DraftId }>();
   readonly #drafts = new Map<number, Draft>();
   readonly #watches = new Map<number, Watch>();
 
@@ -120,7 +120,7 @@ export class LocalEngine {
         : this.#core.read(text, parameters, cancelled, cached));
     if (!reading) return undefined;
     const columns = reading.columns();
-    this.#queries.set(handle, { reading, columns, keepProof });
+    this.#queries.set(handle, { reading, columns, keepProof, draft });
     checkDistinct(columns);
     return this.next(handle, cancelled);
   }
@@ -129,6 +129,8 @@ export class LocalEngine {
   async next(handle: number, cancelled: Promise<void>): Promise<Step> {
     const query = this.#queries.get(handle);
     if (!query) throw new Error("this answer has ended");
+    const { draft } = query;
+    if (draft) await this.#draft(draft).reserve(query.reading, signerOf(draft), cancelled);
     const { rest } = this.#instance;
     const stalledMs = rest.stalledMs;
     const step: Step = await query.reading.next(query.keepProof, cancelled);
@@ -169,10 +171,9 @@ export class LocalEngine {
   }
 
   /** The write's timeout begins now. */
-  async sign(draft: DraftId, key: Key, cancelled: Promise<void>): Promise<Uint8Array> {
+  async sign(draft: DraftId, cancelled: Promise<void>): Promise<Uint8Array> {
     await this.#loadWrites(cancelled);
-    const sign = (message: Uint8Array<ArrayBuffer>) => signWith(key, message);
-    return this.#draft(draft).sign(sign, this.#host.steady(), cancelled);
+    return this.#draft(draft).sign(signerOf(draft), this.#host.steady(), cancelled);
   }
 
   /** `elapsedMs` of its timeout have passed. `retryAfterMs` is there only if the transaction is worth trying anew. */
@@ -237,11 +238,15 @@ export class LocalEngine {
     return Promise.race([this.#instance.rest.load(), cancelled.then(giveUp)]);
   }
 
-  #draft({ handle, signer, forEffect }: DraftId): Draft {
-    const draft = this.#drafts.get(handle) ?? this.#core.begin(signer, forEffect);
+  #draft({ handle, key, forEffect }: DraftId): Draft {
+    const draft = this.#drafts.get(handle) ?? this.#core.begin(key.publicKey, forEffect);
     this.#drafts.set(handle, draft);
     return draft;
   }
+}
+
+function signerOf({ key }: DraftId) {
+  return (message: Uint8Array<ArrayBuffer>) => signWith(key, message);
 }
 
 function checkDistinct(columns: Column[]): void {

@@ -24,7 +24,7 @@ export async function drafted<T>(
   body: (transaction: Transaction) => T | Promise<T>,
   { signal, forEffect = false }: { signal?: AbortSignal; forEffect?: boolean },
 ): Promise<{ value: T; bytes: Uint8Array; began: number; checkWhole: () => void }> {
-  const draft = { handle: newHandle(), signer: publicKey, forEffect };
+  const draft = { handle: newHandle(), key: { publicKey, secret }, forEffect };
   // Statements run one after another. An error ends them all, up to a rollback to a savepoint.
   let last: Promise<unknown> = Promise.resolve();
   let [isOpen, unfinished] = [true, 0];
@@ -53,7 +53,7 @@ export async function drafted<T>(
     checkWhole();
     await last;
     const began = performance.now();
-    const bytes = await callUnless(signal, (cancelled) => engine.sign(draft, { publicKey, secret }, cancelled));
+    const bytes = await callUnless(signal, (cancelled) => engine.sign(draft, cancelled));
     return { value, bytes, began, checkWhole };
   } finally {
     isOpen = false;

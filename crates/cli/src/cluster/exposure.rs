@@ -97,7 +97,7 @@ fn tells_owner(catalogue: &Catalogue, table: &Table, key: &[ColumnId], owner: Co
     let is_owner = |side: &Expression| *side == Expression::Column(owner);
     let is_of_key = |side: &Expression| {
         let mut columns = (0..table.columns.len() as u8).map(ColumnId);
-        columns.all(|column| key.contains(&column) || !mentions(side, column))
+        columns.all(|column| key.contains(&column) || !side.mentions(column))
     };
     let mut conditions = Vec::from_iter(
         table.rules.iter().filter_map(|rule| if let RuleKind::Check(check) = &rule.kind { Some(check) } else { None }),
@@ -121,15 +121,6 @@ fn tells_owner(catalogue: &Catalogue, table: &Table, key: &[ColumnId], owner: Co
                 && pairs.iter().all(|&(column, _)| column == owner || !table.columns[column.index()].nullable)
                 && keys(parent).any(|parents_key| parents_key.iter().all(is_given))
         })
-}
-
-fn mentions(expression: &Expression, wanted: ColumnId) -> bool {
-    match expression {
-        Expression::Column(column) => *column == wanted,
-        Expression::Value(_) => false,
-        Expression::StartOf(_, time) => mentions(time, wanted),
-        Expression::Arithmetic(_, a, b) | Expression::Bounded(_, _, a, b) => mentions(a, wanted) || mentions(b, wanted),
-    }
 }
 
 fn large_values(table: &Table) -> impl Iterator<Item = String> {

@@ -100,6 +100,7 @@ pub fn rule(rule: &Rule, table: &Table, tables: &[Table]) -> String {
         RuleKind::System => "only the network writes here".into(),
         RuleKind::NoUpdate => "no member may update a row".into(),
         RuleKind::NoUpdateOf(column) => format!("no member may update the column {}", names(table, &[*column])),
+        RuleKind::Actions(actions) => actions.to_string().trim_start().into(),
         RuleKind::NoDelete => "no member may delete a row".into(),
         RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
         RuleKind::Check(check) => format!("CHECK ({})", spell::condition(table, check)),

@@ -21,7 +21,7 @@ use troth_client::{
     Action, Error, Invalid, LightClient, Outcome, PagedQuery, Session, TransactionBody, Unsent, Warrant,
 };
 use troth_model::{Catalogue, Datum, Ending, Hash, Height, SecretKey, TransactionId};
-use troth_sql::{WritePlan, Writer};
+use troth_sql::WritePlan;
 
 const NO_KEY: &str = "a write must be signed; give a member's key with --key FILE";
 const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
@@ -53,7 +53,7 @@ impl Runner {
 
     /// Call it before the first statement.
     pub fn sign_with(&mut self, key: SecretKey) {
-        (self.session, self.key) = (Session::of_writer(Writer::new(key.public())), Some(key));
+        (self.session, self.key) = (Session::of_writer(self.light_client.signing_writer(&key)), Some(key));
     }
 
     /// Call it after [`Self::sign_with`], and before the first statement.

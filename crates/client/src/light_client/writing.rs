@@ -53,6 +53,8 @@ impl<D: Platform> LightClientOn<D> {
         }
         // The usual life only has to outlast the timeout, but a life that the caller has chosen is a promise.
         let time = if self.limits().life.is_some() { self.earliest_time().await? } else { self.time().await? };
+        let intent = intent.into();
+        self.writers().iter().for_each(|writer| writer.note_sent(&intent.statements));
         Ok(Client::unsigned(signer, intent, time.after(self.limits().life()), self.salt())?)
     }
 

@@ -3,7 +3,6 @@
 use super::LightClient;
 use crate::{Outcome, TransactionBuilder, Unsent};
 use troth_model::{Datum, Height, SecretKey};
-use troth_sql::Writer;
 
 /// An open transaction. Dropping it rolls it back: no server has heard of its writes.
 #[derive(Debug)]
@@ -36,7 +35,7 @@ impl LightClient {
         tries_max: u32,
         mut body: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
     ) -> Result<Transacted<T>, E> {
-        let writer = Writer::new(key.public());
+        let writer = self.signing_writer(key);
         let mut tries = 0;
         loop {
             tries += 1;

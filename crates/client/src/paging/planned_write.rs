@@ -5,8 +5,8 @@
 
 use super::PagedQuery;
 use std::{mem, sync::Arc};
-use troth_model::{Catalogue, Datum, Height, Moment, Range, Statement, Version};
-use troth_sql::{Plan, ResolvedWrite, WritePlan};
+use troth_model::{Catalogue, Datum, GeneratedColumn, Height, Moment, Range, Statement, Timestamp, Version};
+use troth_sql::{Generation, Plan, ResolvedWrite, WritePlan, Writer};
 use troth_verify::AnswerError;
 
 #[derive(Debug)]
@@ -18,16 +18,38 @@ pub(super) struct PlannedWrite {
     /// What an earlier stage has read.
     ranges: Vec<Range>,
     pub has_shown_own_writes: bool,
+    signing: Signing,
     /// The height that its transaction sees, if an earlier statement has fixed that.
     pub height: Option<Height>,
     /// The query of the next stage, once this one's is complete.
     next: Option<Box<PagedQuery>>,
 }
 
+/// What a transaction generates its values from.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Signing {
+    pub writer: Option<Writer>,
+    /// Its time, if an earlier statement has fixed that.
+    pub now: Option<Timestamp>,
+}
+
+/// The ids that a write needs before it can go on. Reserve them with [`crate::LightClientOn::reserve_ids`].
+#[derive(Debug)]
+pub struct WantedIds {
+    pub writer: Writer,
+    pub now: Timestamp,
+    pub counts: Vec<(GeneratedColumn, u16)>,
+}
+
 #[derive(Debug)]
 enum Stage {
     /// It reads the rows that an INSERT selects.
     Selecting,
+    /// It reads the writer's member, and learns the time. The light client first reserves any ids that are `wanted`.
+    Generating {
+        wanted: Vec<(GeneratedColumn, u16)>,
+        reserved: Option<Vec<(GeneratedColumn, i64)>>,
+    },
     /// It reads the greatest id.
     Numbering,
     Unresolved {
@@ -57,19 +79,79 @@ impl PagedQuery {
 
     /// Makes it the next statement of a transaction that has made these `writes`, and reads `height` if it has read before.
     pub(crate) fn resolving(
+        mut plan: Arc<WritePlan>,
+        mut signing: Signing,
+        height: Option<Height>,
+        writes: &[Statement],
+        catalogue: &Catalogue,
+    ) -> Result<Self, AnswerError> {
+        let mut reading = if let Some(query) = plan.read_of_inserted_rows() {
+            Self::at_stage(plan, query, Stage::Selecting, height, writes, catalogue)?
+        } else {
+            let writer = signing.writer.as_ref();
+            let generation = plan.should_generate().then(|| plan.generate(writer, signing.now, false, None));
+            let wanted = match generation {
+                Some(Generation::Done(generated)) => {
+                    plan = (*generated).into();
+                    None
+                }
+                Some(Generation::NeedsQuery) => Some(Vec::new()),
+                Some(Generation::NeedsIds(wanted)) => Some(wanted),
+                None => None,
+            };
+            match wanted {
+                Some(wanted) => Self::generating(plan, writer, wanted, height, writes, catalogue)?,
+                None => Self::generated(plan, height, writes, catalogue)?,
+            }
+        };
+        reading.write.iter_mut().for_each(|write| write.signing = mem::take(&mut signing));
+        Ok(reading)
+    }
+
+    fn generating(
+        plan: Arc<WritePlan>,
+        writer: Option<&Writer>,
+        wanted: Vec<(GeneratedColumn, u16)>,
+        height: Option<Height>,
+        writes: &[Statement],
+        catalogue: &Catalogue,
+    ) -> Result<Self, AnswerError> {
+        let query = Writer::read_of_member(writer, catalogue);
+        Self::at_stage(plan, query, Stage::Generating { wanted, reserved: None }, height, writes, catalogue)
+    }
+
+    /// The first query of a write that has all the values which the client can generate.
+    fn generated(
         plan: Arc<WritePlan>,
         height: Option<Height>,
         writes: &[Statement],
         catalogue: &Catalogue,
     ) -> Result<Self, AnswerError> {
-        let (query, stage) = if let Some(query) = plan.read_of_inserted_rows() {
-            (query, Stage::Selecting)
-        } else if let Some(query) = plan.read_of_greatest_id() {
-            (query, Stage::Numbering)
-        } else {
-            (plan.read(), Stage::Unresolved { last_id: 0 })
+        let (query, stage) = match plan.read_of_greatest_id(catalogue) {
+            Some(query) => (query, Stage::Numbering),
+            None => (plan.read(), Stage::Unresolved { last_id: 0 }),
         };
         Self::at_stage(plan, query, stage, height, writes, catalogue)
+    }
+
+    /// Hand the first of each column's ids to [`Self::use_ids`]. If that is not done, validators number the rows.
+    #[inline(never)]
+    pub fn wanted_ids(&self) -> Option<WantedIds> {
+        let write = self.write.as_ref()?;
+        let Stage::Generating { wanted, reserved: None } = &write.stage else { return None };
+        let (writer, now) = write.signing.writer.clone().zip(write.signing.now).filter(|_| !wanted.is_empty())?;
+        Some(WantedIds { writer, now, counts: wanted.clone() })
+    }
+
+    pub fn use_ids(&mut self, first_ids: Vec<(GeneratedColumn, i64)>) {
+        if let Some(Stage::Generating { reserved, .. }) = self.write.as_mut().map(|write| &mut write.stage) {
+            *reserved = Some(first_ids);
+        }
+    }
+
+    /// The time that it has generated values from, if it has.
+    pub(crate) fn stamped_at(&self) -> Option<Timestamp> {
+        self.write.as_ref()?.plan.stamped_at
     }
 
     fn at_stage(
@@ -99,7 +181,10 @@ impl PagedQuery {
         let plan = plan.map_err(|error| AnswerError::Sql(error.into()))?;
         Ok(Some(match write.stage {
             Stage::Committed(version) => Self::returned_by(plan, version),
-            _ => Self::resolving(plan, write.height, self.earlier_writes.as_deref().unwrap_or_default(), catalogue)?,
+            _ => {
+                let writes = self.earlier_writes.as_deref().unwrap_or_default();
+                Self::resolving(plan, write.signing.clone(), write.height, writes, catalogue)?
+            }
         }))
     }
 
@@ -108,8 +193,9 @@ impl PagedQuery {
     }
 
     fn for_write(self, plan: Arc<WritePlan>, stage: Stage) -> Self {
-        let (found, found_bytes, ranges, has_shown_own_writes, height, next) = Default::default();
-        let write = PlannedWrite { plan, found, found_bytes, stage, ranges, has_shown_own_writes, height, next };
+        let (found, found_bytes, ranges, has_shown_own_writes, signing, height, next) = Default::default();
+        let write =
+            PlannedWrite { plan, found, found_bytes, stage, ranges, has_shown_own_writes, signing, height, next };
         Self { write: Some(write.into()), ..self }
     }
 
@@ -124,7 +210,8 @@ impl PagedQuery {
 
     /// How many rows it writes, if it is a complete write that has yet to commit.
     pub fn rows_written(&self) -> Option<u64> {
-        if let Stage::Resolved { count, .. } = self.write.as_ref()?.stage { Some(count) } else { None }
+        let write = self.write.as_ref().filter(|write| !write.plan.is_plain())?;
+        if let Stage::Resolved { count, .. } = write.stage { Some(count) } else { None }
     }
 
     /// See [`ResolvedWrite::guarded`].
@@ -188,7 +275,26 @@ impl PagedQuery {
                 write.ranges.extend(reads.into_iter().flat_map(|reads| reads.ranges));
                 let is_present = self.shared.answer.whole_plan().as_of == Moment::Now;
                 let height = if is_present { Some(as_of) } else { write.height };
-                Self::resolving(write.plan.with_inserted_rows(found)?.into(), height, writes, catalogue)?
+                write.signing.now = write.signing.now.or(self.shared.dated.filter(|_| is_present));
+                let plan = write.plan.with_inserted_rows(found)?.into();
+                Self::resolving(plan, write.signing.clone(), height, writes, catalogue)?
+            }
+            Stage::Generating { ref wanted, ref reserved } => {
+                let Signing { writer, now } = &mut write.signing;
+                *now = now.or(self.shared.dated);
+                writer.iter().for_each(|writer| writer.learn_member(found.clone()));
+                let reserved = (!wanted.is_empty()).then(|| reserved.as_deref().unwrap_or_default());
+                match write.plan.generate(writer.as_ref(), *now, true, reserved) {
+                    Generation::Done(plan) if plan.needs_no_read() => {
+                        (write.plan, write.stage) = ((*plan).into(), Stage::Unresolved { last_id: 0 });
+                        return self.advance_write(catalogue);
+                    }
+                    Generation::Done(plan) => Self::generated((*plan).into(), Some(as_of), writes, catalogue)?,
+                    Generation::NeedsIds(wanted) => {
+                        Self::generating(write.plan.clone(), writer.as_ref(), wanted, Some(as_of), writes, catalogue)?
+                    }
+                    Generation::NeedsQuery => unreachable!("it has had its query"),
+                }
             }
             Stage::Numbering => {
                 let greatest =
@@ -198,7 +304,11 @@ impl PagedQuery {
                 Self::at_stage(write.plan.clone(), write.plan.read(), stage, Some(as_of), writes, catalogue)?
             }
             Stage::Unresolved { last_id } => {
-                self.shared.dated.into_iter().for_each(|time| Arc::make_mut(&mut write.plan).foresee(as_of, time));
+                if let Some(time) = self.shared.dated {
+                    let plan = Arc::make_mut(&mut write.plan);
+                    plan.foresee(as_of, time);
+                    plan.stamp_if_needed(&found, last_id, time);
+                }
                 let ResolvedWrite { statements, guarded, returned, count } = write.plan.resolve(found, last_id)?;
                 (write.stage, self.page.rows) = (Stage::Resolved { statements, guarded, count }, returned);
                 return Ok(());
@@ -209,6 +319,7 @@ impl PagedQuery {
             Stage::Resolved { .. } => return Ok(()),
         };
         let following = next.write.as_mut().expect("it is asked for a write");
+        following.signing = write.signing.clone();
         following.ranges = mem::take(&mut write.ranges);
         following.has_shown_own_writes = write.has_shown_own_writes || self.shared.answer.shows_own_writes();
         write.next = Some(next.into());

@@ -2,17 +2,19 @@
 
 use crate::{
     Invalid, PagedQuery, Warrant,
-    paging::{CheckSetup, FailedReads},
+    paging::{CheckSetup, FailedReads, Signing},
 };
-use std::mem;
+use std::{mem, sync::Arc};
 use troth_model::{Catalogue, Condition, Guard, Height, Moment, Range, Reads, Statement, TableId, Timestamp};
-use troth_sql::{Command, Effects, SavepointAction, WritePlan, Writer};
+use troth_sql::{Command, Effects, Generation, SavepointAction, WritePlan, Writer};
 
 /// What is to be signed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TransactionBody {
     pub reads: Option<Reads>,
     pub statements: Vec<Statement>,
+    /// The time that the client has filled in. The transaction expires soon enough for that not to be far from its block's date.
+    pub stamped_at: Option<Timestamp>,
 }
 
 /// Its statements all see one height, that of the first, together with its own writes. Each write is held to the schema at that
@@ -29,6 +31,8 @@ pub struct TransactionBuilder {
     reports_reads: bool,
     /// The date of the state that it reads.
     date: Option<Timestamp>,
+    /// See [`Self::set_now`].
+    now: Option<Timestamp>,
     /// The height of that state.
     height: Option<Height>,
     skips_checks: bool,
@@ -64,6 +68,11 @@ impl TransactionBuilder {
         self.writer = Some(writer);
     }
 
+    /// Gives the time that it generates, in place of the date of the state that it reads.
+    pub fn set_now(&mut self, now: Timestamp) {
+        self.now = Some(now);
+    }
+
     /// Leaves the schema's rules to validators, so that a plain write asks no server. It is for a caller that runs no query.
     pub fn skip_checks(&mut self) {
         self.skips_checks = true;
@@ -85,13 +94,11 @@ impl TransactionBuilder {
         (self.failed_reads, self.tables_at_risk) = Default::default();
         let reading = match command {
             Command::Write(_) | Command::PlannedWrite(_) if self.is_read_only => return Err(Invalid::ReadOnly),
-            Command::Write(statements) => self.write(statements, catalogue),
-            Command::PlannedWrite(plan) => {
-                plan.unforeseeable_column().map_or(Ok(()), |column| Err(Invalid::Unforeseeable(column.into())))?;
-                self.tables_at_risk.extend(plan.tables());
-                let reading = PagedQuery::resolving(plan, self.height, &self.intent.statements, catalogue)?;
-                Some(if self.skips_checks { reading } else { reading.then_checked(self.check_setup()) })
-            }
+            Command::Write(statements) => match WritePlan::for_generating(&statements, catalogue) {
+                Some(plan) if !self.skips_checks => self.generate(plan, catalogue)?,
+                _ => self.write(statements, catalogue),
+            },
+            Command::PlannedWrite(plan) => Some(self.resolve(plan, catalogue)?),
             Command::Select(ref plan) | Command::Explain(ref plan) => {
                 let sources = plan.sources.iter().filter(|_| plan.as_of == Moment::Now);
                 self.tables_at_risk.extend(sources.map(|source| source.scan.table));
@@ -107,6 +114,29 @@ impl TransactionBuilder {
         };
         self.is_reading = reading.is_some();
         Ok(reading)
+    }
+
+    /// Like [`Self::run`] for a write, except that it generates no values.
+    pub fn check_as_written(&mut self, statements: Vec<Statement>, catalogue: &Catalogue) -> Option<PagedQuery> {
+        self.write(statements, catalogue).inspect(|_| self.is_reading = true)
+    }
+
+    /// A plain write with generated values. It asks no server for those if it has all that it needs.
+    fn generate(&mut self, plan: WritePlan, catalogue: &Catalogue) -> Result<Option<PagedQuery>, Invalid> {
+        let Generation::Done(plan) = plan.generate(self.writer.as_ref(), self.now.or(self.date), false, None) else {
+            return self.resolve(plan.into(), catalogue).map(Some);
+        };
+        self.intent.stamped_at = self.intent.stamped_at.or(plan.stamped_at);
+        Ok(self.write(vec![plan.statement], catalogue))
+    }
+
+    fn resolve(&mut self, plan: Arc<WritePlan>, catalogue: &Catalogue) -> Result<PagedQuery, Invalid> {
+        let unforeseeable = plan.unforeseeable_column(self.writer.as_ref());
+        unforeseeable.map_or(Ok(()), |column| Err(Invalid::Unforeseeable(column.into())))?;
+        self.tables_at_risk.extend(plan.tables());
+        let signing = Signing { writer: self.writer.clone(), now: self.now.or(self.date) };
+        let reading = PagedQuery::resolving(plan, signing, self.height, &self.intent.statements, catalogue)?;
+        Ok(if self.skips_checks { reading } else { reading.then_checked(self.check_setup()) })
     }
 
     /// Its statements stay even if their check fails. The transaction can then go on only from a savepoint before them.
@@ -191,6 +221,7 @@ impl TransactionBuilder {
     /// Notes what a complete reading depended on, and what it writes.
     pub fn finish(&mut self, mut reading: PagedQuery) -> Warrant {
         let (schema_ranges, counts_as_read) = (reading.schema_ranges(), reading.counts_as_read());
+        self.intent.stamped_at = self.intent.stamped_at.or(reading.stamped_at());
         let guarded = reading.take_guarded().filter(|_| self.takes_guarded());
         let (is_guarded, write) = (guarded.is_some(), reading.take_write());
         self.is_spoiled |= write.is_none();
@@ -258,6 +289,6 @@ impl TransactionBuilder {
 /// Writes that read nothing beforehand, and so cannot conflict.
 impl From<Vec<Statement>> for TransactionBody {
     fn from(statements: Vec<Statement>) -> Self {
-        Self { reads: None, statements }
+        Self { statements, ..Self::default() }
     }
 }

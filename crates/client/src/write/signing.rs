@@ -21,7 +21,8 @@ impl Client {
         expiry: Timestamp,
         salt: [u8; 16],
     ) -> Result<Transaction, TooLarge> {
-        let TransactionBody { reads, statements } = intent.into();
+        let TransactionBody { reads, statements, stamped_at } = intent.into();
+        let expiry = stamped_at.map_or(expiry, |time| expiry.min(time.after(Transaction::LIFE_MAX)));
         let transaction = Transaction { signer, salt, expiry, reads, statements };
         match wire::encode(&transaction).len() + size_of::<Signature>() {
             bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),

@@ -8,12 +8,12 @@ use super::{
 use crate::choose::Sought;
 use std::{borrow::Cow, collections::BTreeMap};
 use troth_model::{
-    Catalogue, Column, ColumnId, Condition, Decimal, Domain, Era, Figure, Hash, Header, Measure, Reason, Table,
-    TableId, Tally, Type, Uuid, Value, digest, reason::Name, wire,
+    Catalogue, Column, ColumnId, Condition, Domain, Era, Figure, GeneratedColumn, Hash, Header, Measure, Reason, Table,
+    TableId, Tally, Type, Uuid, Value, digest, reason::Name, system::id_ranges, wire,
 };
 
 /// The work of drawing one value, and of copying its row.
-const UNITS_PER_VALUE: u64 = 4;
+pub const UNITS_PER_VALUE: u64 = 4;
 
 /// What a block has generated so far.
 #[derive(Default)]
@@ -48,8 +48,13 @@ impl Generators {
     }
 }
 
-/// `rows` with their placeholders filled in. It refuses a row that chooses its own identity.
-pub fn filled<'r>(tables: &mut Tables, id: TableId, rows: &'r [Vec<Value>]) -> Result<Cow<'r, [Vec<Value>]>, Failure> {
+/// `rows` with their placeholders filled in. It refuses a row that has an id of its own, unless it `may_choose` that.
+pub fn filled<'r>(
+    tables: &mut Tables,
+    id: TableId,
+    rows: &'r [Vec<Value>],
+    may_choose: &mut dyn FnMut(&mut Tables, GeneratedColumn, &Value) -> Result<bool, Failure>,
+) -> Result<Cow<'r, [Vec<Value>]>, Failure> {
     let (table, mut filled) = (tables.table(id)?, Cow::Borrowed(rows));
     if !tables.schema().catalogue.rules().has_generated_values {
         return Ok(filled);
@@ -60,7 +65,9 @@ pub fn filled<'r>(tables: &mut Tables, id: TableId, rows: &'r [Vec<Value>]) -> R
             if column.is_placeholder(value.cell()) {
                 tables.work.charge(UNITS_PER_VALUE)?;
                 filled.to_mut()[n][place] = generate(tables, id, column_id, column)?;
-            } else if column.is_identity() {
+            } else if column.is_identity()
+                && !may_choose(tables, GeneratedColumn { table: id, column: column_id }, value)?
+            {
                 return Err(Failure::Rejected(Reason::UnsettableColumn {
                     table: Name::new(&table.name),
                     number: column_id.0,
@@ -74,8 +81,7 @@ pub fn filled<'r>(tables: &mut Tables, id: TableId, rows: &'r [Vec<Value>]) -> R
 /// A value that does not fit its column is left for the column to refuse.
 fn generate(tables: &mut Tables, table: TableId, id: ColumnId, column: &Column) -> Result<Value, Failure> {
     if column.kind.is_time() {
-        let now = Decimal { digits: tables.time.int().into(), scale: Type::NOW.scale() };
-        return Ok(column.kind.fit(now).unwrap_or(Value::PLACEHOLDER));
+        return Ok(column.kind.fit_now(tables.time).unwrap_or(Value::PLACEHOLDER));
     }
     if column.kind == Type::Uuid {
         tables.generators.uuids_drawn += 1;
@@ -83,20 +89,39 @@ fn generate(tables: &mut Tables, table: TableId, id: ColumnId, column: &Column) 
         let drawn = digest(Domain::Uuid, &wire::encode(&(seed.unwrap_or_default(), transaction, uuids_drawn)));
         return Ok(Value::Bytes(Uuid::from_random(drawn).0.into()));
     }
-    let Generators { committed_ids, pending_ids, .. } = &tables.generators;
-    let last = match pending_ids.get(&(table, id)).or(committed_ids.get(&(table, id))) {
-        Some(last) => *last,
-        None => greatest(tables, table, id, Era::Live)?.max(greatest(tables, table, id, Era::History)?),
-    };
-    let Some(next) = last.checked_add(1) else { return Ok(Value::PLACEHOLDER) };
-    tables.generators.pending_ids.insert((table, id), next);
-    Ok(next.into())
+    Ok(take_ids(tables, GeneratedColumn { table, column: id }, 1)?.map_or(Value::PLACEHOLDER, Value::Int))
 }
 
-/// The greatest value that the column had before the block, and at least 0.
-fn greatest(tables: &mut Tables, table: TableId, column: ColumnId, era: Era) -> Result<i64, Failure> {
+/// Uses up the next `count` ids, and returns the last of them. It is `None` if that would not fit in 64 bits.
+pub fn take_ids(tables: &mut Tables, of: GeneratedColumn, count: u16) -> Result<Option<i64>, Failure> {
+    let GeneratedColumn { table, column } = of;
+    let Generators { committed_ids, pending_ids, .. } = &tables.generators;
+    let last = match pending_ids.get(&(table, column)).or(committed_ids.get(&(table, column))) {
+        Some(last) => *last,
+        None => {
+            let live = greatest(tables, table, column, Era::Live, Condition::TRUE)?;
+            let held = live.max(greatest(tables, table, column, Era::History, Condition::TRUE)?);
+            match tables.schema().id_ranges {
+                Some(ranges) => held.max(greatest(tables, ranges, id_ranges::LAST_ID, Era::Live, of.id_ranges())?),
+                None => held,
+            }
+        }
+    };
+    let last = last.checked_add(count.into());
+    tables.generators.pending_ids.extend(last.map(|last| ((table, column), last)));
+    Ok(last)
+}
+
+/// The greatest value that the column had before the block in a row that meets `condition`, and at least 0.
+fn greatest(
+    tables: &mut Tables,
+    table: TableId,
+    column: ColumnId,
+    era: Era,
+    condition: Condition,
+) -> Result<i64, Failure> {
     let (state, work) = (tables.parent, &mut tables.work);
-    let figure = Figure { condition: Condition::TRUE, measure: Some(Measure::Max(column)) };
+    let figure = Figure { condition, measure: Some(Measure::Max(column)) };
     let (trie, price) = search::plan(state, table, era, Sought::Figure(&figure), work)?;
     let found = Search { walk: state.walk(trie), top: state.0.roots[trie].node(), work, price }.figure(&figure)?;
     Ok(if let Tally::Max(Value::Int(greatest)) = found { greatest.max(0) } else { 0 })

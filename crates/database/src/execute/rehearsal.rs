@@ -34,7 +34,7 @@ impl Rehearsal {
         let version = Version::new(Height(1), 0);
         tables.begin(version, work::TRANSACTION_MAX);
         let table = tables.table(self.table)?;
-        let rows = generate::filled(tables, self.table, rows)?;
+        let rows = generate::filled(tables, self.table, rows, &mut |_, _, _| Ok(false))?;
         let rows =
             rows.iter().map(|values| statement::inserted(self.empty.rules(), table, Cell::Int(version.0), values));
         let rows = rows.collect::<Result<Vec<_>, _>>().map_err(Failure::Rejected)?;

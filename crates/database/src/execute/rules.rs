@@ -58,28 +58,8 @@ pub fn fits_under(rule: &Rule, tables: &mut Tables, id: TableId, row: &[Cell]) -
     Ok(())
 }
 
-/// REFERENCES from the other side, for a row that has been taken out.
-pub fn leaves_no_orphan(tables: &mut Tables, id: TableId, row: &[Cell]) -> Result<(), Failure> {
-    let table = tables.table(id)?;
-    for &(child_id, number) in &tables.schema().constraints(id).referrers {
-        let child = tables.table(child_id)?;
-        let rule = &child.rules[number];
-        tables.work.charge(1)?;
-        if let RuleKind::References { columns, parent_columns, .. } = &rule.kind
-            && parent_columns.iter().all(|&column| row::cell(row, column) != Cell::Null)
-            && tables.select(id, &holding(parent_columns, parent_columns, row), 1)?.is_empty()
-            && !tables.select(child_id, &holding(columns, parent_columns, row), 1)?.is_empty()
-        {
-            let rule = Constraint::new(child, &rule.name);
-            let key = Columns::new(table, parent_columns, row);
-            return Err(Failure::Rejected(Reason::StillReferenced { rule, key }));
-        }
-    }
-    Ok(())
-}
-
 /// `columns` hold what `row` has in `sources`.
-fn holding(columns: &[ColumnId], sources: &[ColumnId], row: &[Cell]) -> Condition {
+pub fn holding(columns: &[ColumnId], sources: &[ColumnId], row: &[Cell]) -> Condition {
     let equal = |(&column, &source)| Condition::equal(column, row::cell(row, source).to_value());
     Condition::And(columns.iter().zip(sources).map(equal).collect())
 }

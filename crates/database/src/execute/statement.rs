@@ -1,11 +1,17 @@
 //! One transaction's statements. A write takes some rows out and puts some in, and the rules are checked on both.
 
-use super::{Failure, Signer, claims, conflict, generate, governance, keys, rules, tables::Tables, work::Work};
+use super::{
+    Failure, Signer, claims, conflict, generate, governance, keys,
+    references::{Cascade, References},
+    reserved, rules,
+    tables::Tables,
+    work::Work,
+};
 use crate::price::Price;
 use std::sync::Arc;
 use troth_model::{
-    Cell, Column, ColumnId, Condition, Expression, Governance, Hash, Height, Reason, Rules, Scalar, SignedTransaction,
-    Statement, Table, TableId, Timestamp, Transaction, Value,
+    Cell, Column, ColumnId, Condition, Expression, GeneratedColumn, Governance, Hash, Height, Reason, Rules, Scalar,
+    SignedTransaction, Statement, Table, TableId, Timestamp, Transaction, Value,
     reason::Name,
     row::{self, Cells},
 };
@@ -26,8 +32,18 @@ pub fn run(
     }
     tables.generators.transaction = signed.id().hash;
     reads.iter().try_for_each(|reads| conflict::check(tables, reads))?;
-    let mut run = Run { tables, signer, signed, proposal: None, read_height: reads.as_ref().map(|reads| reads.height) };
+    let own_ids = reserved::OwnIds::of(signer.member);
+    let mut run = Run {
+        tables,
+        own_ids,
+        references: References::default(),
+        signer,
+        signed,
+        proposal: None,
+        read_height: reads.as_ref().map(|reads| reads.height),
+    };
     statements.iter().try_for_each(|statement| run.statement(statement))?;
+    run.references.end_transaction(run.tables)?;
     run.tables.end().map(|()| run.proposal)
 }
 
@@ -44,6 +60,8 @@ fn reason_to_stand_alone(statement: &Statement) -> Option<Reason> {
 
 struct Run<'t, 'a> {
     tables: &'t mut Tables<'a>,
+    own_ids: reserved::OwnIds,
+    references: References<'a>,
     signer: Signer,
     signed: &'t SignedTransaction,
     read_height: Option<Height>,
@@ -63,7 +81,9 @@ impl<'a> Run<'_, 'a> {
                     let missing = rows.iter().map(|values| table.declared().len().saturating_sub(values.len()));
                     self.tables.work.charge(missing.sum::<usize>() as u64)?;
                 }
-                let rows = generate::filled(self.tables, *id, rows)?;
+                let rows = generate::filled(self.tables, *id, rows, &mut |tables, of, id| {
+                    self.own_ids.contains(tables, of, id)
+                })?;
                 let new =
                     rows.iter().map(|values| inserted(rules, table, since, values)).collect::<Result<Vec<_>, _>>();
                 self.replace(*id, &[], &new.map_err(Failure::Rejected)?)
@@ -82,6 +102,14 @@ impl<'a> Run<'_, 'a> {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
                 rules::may_delete(table).map_err(Failure::Rejected)?;
                 self.replace(*id, &old, &[])
+            }
+            Statement::Upsert(upsert) => {
+                self.writable(upsert.table)?;
+                let has_conflict = !self.tables.select(upsert.table, &upsert.key, 1)?.is_empty();
+                upsert.resolved(has_conflict).map_or(Ok(()), |resolved| self.statement(&resolved))
+            }
+            &Statement::ReserveIds { table, column, count } => {
+                reserved::reserve_ids(self.tables, self.signer.member, GeneratedColumn { table, column }, count)
             }
             Statement::Guard(guard) => claims::check_guard(self.tables, guard),
             Statement::Authorise { key, name, proof } => keys::authorise(self.tables, self.signer, key, name, proof),
@@ -103,17 +131,50 @@ impl<'a> Run<'_, 'a> {
     /// A decoded row can be a hundred times larger than its bytes, so none is decoded unless all could be removed.
     fn rows_to_replace(&mut self, id: TableId, condition: &Condition) -> Result<Vec<Arc<[u8]>>, Failure> {
         let rows = self.tables.select(id, condition, usize::MAX)?;
+        self.require_work_to_remove(id, rows.len()).map(|()| rows)
+    }
+
+    fn require_work_to_remove(&mut self, id: TableId, rows: usize) -> Result<(), Failure> {
         let schema = self.tables.schema();
-        self.tables.work.require(rows.len() as u64 * Work::of_change(&schema.shapes[schema.primary(id)], 0))?;
-        Ok(rows)
+        self.tables.work.require(rows as u64 * Work::of_change(&schema.shapes[schema.primary(id)], 0))
+    }
+
+    /// Makes a statement's own change, and then those that follow from foreign keys.
+    fn replace(&mut self, id: TableId, old: &[Arc<[u8]>], new: &[Cells]) -> Result<(), Failure> {
+        self.swap(id, old, new, false)?;
+        while let Some(cascade) = self.references.cascades.pop_front() {
+            self.cascade(cascade)?;
+        }
+        self.references.end_statement(self.tables)
+    }
+
+    /// It finds all the children before it changes any, so that none follows a second parent which takes over a key.
+    fn cascade(&mut self, Cascade { child, writes }: Cascade) -> Result<(), Failure> {
+        let (table, since) = (self.writable(child)?, Cell::Int(self.tables.version().0));
+        let mut old = Vec::new();
+        let mut sets = Vec::new();
+        for (condition, set) in &writes {
+            let children = self.rows_to_replace(child, condition)?;
+            if !children.is_empty() {
+                let is_allowed =
+                    set.as_ref().map_or_else(|| rules::may_delete(table), |set| rules::may_update(table, set));
+                is_allowed.map_err(Failure::Rejected)?;
+            }
+            sets.extend(children.iter().filter_map(|_| set.as_ref()));
+            old.extend(children);
+        }
+        self.require_work_to_remove(child, old.len())?;
+        let new = old.iter().zip(sets).map(|(bytes, set)| updated(table, since, None, set, bytes));
+        self.swap(child, &old, &new.collect::<Result<Vec<_>, _>>()?, true)
     }
 
     /// All go out before any comes in, and rules between rows are checked last, so the order of rows does not matter:
     /// `SET id = id + 1` does not collide with itself.
-    fn replace(&mut self, id: TableId, old: &[Arc<[u8]>], new: &[Cells]) -> Result<(), Failure> {
+    fn swap(&mut self, id: TableId, old: &[Arc<[u8]>], new: &[Cells], is_cascade: bool) -> Result<(), Failure> {
         let (tables, member) = (&mut *self.tables, self.signer.member);
         let table = tables.table(id)?;
         let old_rows = old.iter().map(|bytes| row::decode(table, bytes)).collect::<Result<Vec<_>, _>>()?;
+        reserved::check_uuids(tables, member, id, &old_rows, new)?;
         for (bytes, row) in old.iter().zip(&old_rows) {
             tables.pay_for_rules(id, row)?;
             rules::is_owned_by(member, table, row).map_err(Failure::Rejected)?;
@@ -127,8 +188,7 @@ impl<'a> Run<'_, 'a> {
                 .map_err(Failure::Rejected)?;
             add_if_key_is_free(tables, id, row)?;
         }
-        new.iter().try_for_each(|row| rules::fits_among_others(tables, id, row))?;
-        old_rows.iter().try_for_each(|row| rules::leaves_no_orphan(tables, id, row))
+        self.references.note(tables, id, &old_rows, new, is_cascade)
     }
 }
 

@@ -103,6 +103,7 @@ fn columns_between_rows(rule: &RuleKind) -> Option<&[ColumnId]> {
         | RuleKind::NoUpdate
         | RuleKind::NoDelete
         | RuleKind::NoUpdateOf(_)
+        | RuleKind::Actions(_)
         | RuleKind::OwnedBy(_)
         | RuleKind::Check(_)
         | RuleKind::TextCheck { .. } => None,

@@ -1,6 +1,6 @@
 //! Arithmetic on one row, for SET, CHECK and conditions that compare more than a column with a constant.
 
-use crate::{Cell, ColumnId, Period, Value, row, wire};
+use crate::{Cell, ColumnId, Function, Period, Value, row, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io, ops::RangeInclusive};
 
@@ -14,6 +14,8 @@ pub enum Expression {
     StartOf(Period, Box<Self>),
     /// Arithmetic on one of SQL's integer types, which overflows if its result is outside that type.
     Bounded(Width, Operator, Box<Self>, Box<Self>),
+    /// It can be decoded only as a value of a `SET`, and needs [`crate::Rules::has_conditional_writes`].
+    Call(Function, Box<[Self]>),
 }
 
 /// That of SMALLINT, INTEGER or BIGINT.
@@ -64,6 +66,7 @@ impl Expression {
         columns: &impl Fn(ColumnId) -> Scalar<'a>,
     ) -> Result<Scalar<'a>, Undefined> {
         match self {
+            Self::Call(function, parts) => function.apply(parts.len(), &|n| parts[n].evaluate_with(columns)),
             Self::Column(column) => Ok(columns(*column)),
             Self::Value(value) => Ok(value.cell().into()),
             Self::Arithmetic(operator, left, right) => {
@@ -84,13 +87,33 @@ impl Expression {
     }
 
     pub fn mentions(&self, column: ColumnId) -> bool {
-        match self {
-            Self::Column(own) => *own == column,
-            Self::Value(_) => false,
-            Self::Arithmetic(_, left, right) | Self::Bounded(.., left, right) => {
-                left.mentions(column) || right.mentions(column)
+        self.has(&|part| matches!(part, Self::Column(own) if *own == column))
+    }
+
+    pub fn has_call(&self) -> bool {
+        self.has(&|part| matches!(part, Self::Call(..)))
+    }
+
+    fn has(&self, test: &dyn Fn(&Self) -> bool) -> bool {
+        test(self)
+            || match self {
+                Self::Column(_) | Self::Value(_) => false,
+                Self::Arithmetic(_, left, right) | Self::Bounded(.., left, right) => left.has(test) || right.has(test),
+                Self::StartOf(_, time) => time.has(test),
+                Self::Call(_, parts) => parts.iter().any(|part| part.has(test)),
             }
-            Self::StartOf(_, time) => time.mentions(column),
+    }
+
+    /// Puts `value` wherever it reads `column`.
+    pub fn substitute(&mut self, column: ColumnId, value: &Value) {
+        match self {
+            Self::Column(own) if *own == column => *self = Self::Value(value.clone()),
+            Self::Column(_) | Self::Value(_) => {}
+            Self::Arithmetic(_, left, right) | Self::Bounded(.., left, right) => {
+                [left, right].into_iter().for_each(|side| side.substitute(column, value));
+            }
+            Self::StartOf(_, time) => time.substitute(column, value),
+            Self::Call(_, parts) => parts.iter_mut().for_each(|part| part.substitute(column, value)),
         }
     }
 
@@ -115,26 +138,38 @@ impl Expression {
             Self::Column(_) | Self::Value(_) => 1,
             Self::Arithmetic(_, left, right) | Self::Bounded(.., left, right) => 1 + left.size() + right.size(),
             Self::StartOf(_, time) => 4 + time.size(),
+            Self::Call(_, parts) => 1 + parts.iter().map(Self::size).sum::<usize>(),
         }
     }
 
     pub(crate) fn read(reader: &mut impl io::Read, depth: usize) -> io::Result<Self> {
+        Self::read_in::<false>(reader, depth)
+    }
+
+    /// Reads the list of a `SET`.
+    pub(crate) fn read_set(reader: &mut impl io::Read) -> io::Result<Vec<(ColumnId, Self)>> {
+        let count = u32::deserialize_reader(reader)?;
+        (0..count).map(|_| Ok((ColumnId::deserialize_reader(reader)?, Self::read_in::<true>(reader, 0)?))).collect()
+    }
+
+    fn read_in<const IS_SET: bool>(reader: &mut impl io::Read, depth: usize) -> io::Result<Self> {
         let depth = wire::deeper(depth)?;
+        let part = |reader: &mut _| Self::read_in::<IS_SET>(reader, depth);
         Ok(match u8::deserialize_reader(reader)? {
             0 => Self::Column(ColumnId::deserialize_reader(reader)?),
             1 => Self::Value(Value::deserialize_reader(reader)?),
-            2 => Self::Arithmetic(
-                Operator::deserialize_reader(reader)?,
-                Self::read(reader, depth)?.into(),
-                Self::read(reader, depth)?.into(),
-            ),
-            3 => Self::StartOf(Period::deserialize_reader(reader)?, Self::read(reader, depth)?.into()),
+            2 => Self::Arithmetic(Operator::deserialize_reader(reader)?, part(reader)?.into(), part(reader)?.into()),
+            3 => Self::StartOf(Period::deserialize_reader(reader)?, part(reader)?.into()),
             4 => Self::Bounded(
                 Width::deserialize_reader(reader)?,
                 Operator::deserialize_reader(reader)?,
-                Self::read(reader, depth)?.into(),
-                Self::read(reader, depth)?.into(),
+                part(reader)?.into(),
+                part(reader)?.into(),
             ),
+            168 if IS_SET => {
+                let (function, count) = <(Function, u32)>::deserialize_reader(reader)?;
+                Self::Call(function, (0..count).map(|_| part(reader)).collect::<io::Result<_>>()?)
+            }
             _ => return Err(wire::invalid()),
         })
     }
@@ -149,6 +184,7 @@ impl BorshSerialize for Expression {
             Self::Arithmetic(operator, left, right) => (2u8, operator, left, right).serialize(writer),
             Self::StartOf(period, time) => (3u8, period, time).serialize(writer),
             Self::Bounded(width, operator, left, right) => (4u8, width, operator, left, right).serialize(writer),
+            Self::Call(function, parts) => (168u8, function, parts).serialize(writer),
         }
     }
 }

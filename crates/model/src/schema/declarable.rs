@@ -118,7 +118,7 @@ fn is_declarable_rule(rule: &RuleKind, table: &Table, tables: &[Table]) -> bool 
     let kind = |column: &ColumnId| &table.columns[column.index()].kind;
     match rule {
         RuleKind::System => false,
-        RuleKind::NoUpdate | RuleKind::NoDelete | RuleKind::NoUpdateOf(_) => true,
+        RuleKind::NoUpdate | RuleKind::NoDelete | RuleKind::NoUpdateOf(_) | RuleKind::Actions(_) => true,
         RuleKind::OwnedBy(column) => kind(column).is_integer(),
         RuleKind::Check(condition) => is_declarable_check(&[], condition, table),
         RuleKind::TextCheck { derived, condition } => is_declarable_check(derived, condition, table),
@@ -203,6 +203,7 @@ fn is_number(expression: &Expression, columns: &[Column]) -> bool {
             is_number(left, columns) && is_number(right, columns)
         }
         Expression::StartOf(_, time) => is_number(time, columns),
+        Expression::Call(..) => false,
     }
 }
 

@@ -9,7 +9,7 @@ impl RuleKind {
     /// Whether the rule, declared on `table`, uses only declared columns of declared tables.
     pub fn is_enforceable<'a>(&self, table: &Table, parent_of: impl Fn(TableId) -> Option<&'a Table>) -> bool {
         match self {
-            Self::System | Self::NoUpdate | Self::NoDelete => true,
+            Self::System | Self::NoUpdate | Self::NoDelete | Self::Actions(_) => true,
             Self::OwnedBy(column) | Self::NoUpdateOf(column) => table.declares(*column),
             Self::Check(condition) => !reads_version(condition),
             Self::TextCheck { derived, condition } => {

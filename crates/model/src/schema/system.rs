@@ -146,6 +146,25 @@ pub mod witnesses {
     }
 }
 
+/// One row for each range of ids that a member has reserved. Only that member may insert them, and only until they expire.
+pub mod id_ranges {
+    use crate::{Column, ColumnId, Table, Type};
+    pub const NAME: &str = "troth_id_ranges";
+    pub const TABLE_ID: ColumnId = ColumnId(2);
+    pub const COLUMN_ID: ColumnId = ColumnId(3);
+    pub const FIRST_ID: ColumnId = ColumnId(4);
+    pub const LAST_ID: ColumnId = ColumnId(5);
+    pub const MEMBER: ColumnId = ColumnId(6);
+    pub const EXPIRY_MS: ColumnId = ColumnId(7);
+
+    pub(super) fn table() -> Table {
+        let names = ["table_id", "column_id", "first_id", "last_id", "member", "expiry_ms"];
+        let mut table = super::table("id_ranges", names.map(|name| Column::required(name, Type::Integer)));
+        table.set_primary_key(&[TABLE_ID, COLUMN_ID, LAST_ID], &[FIRST_ID]);
+        table
+    }
+}
+
 /// One row for each present member. A dropped member's row is in the history.
 pub mod members {
     use crate::ColumnId;
@@ -316,6 +335,9 @@ pub(super) fn add_newer(tables: &mut Vec<Table>, rules: &Rules) {
     }
     if rules.lists_witnesses && tables.iter().all(|table| table.name != witnesses::NAME) {
         tables.push(witnesses::table());
+    }
+    if rules.has_reserved_values && tables.iter().all(|table| table.name != id_ranges::NAME) {
+        tables.push(id_ranges::table());
     }
 }
 

@@ -117,6 +117,8 @@ pub enum RuleKind {
     NoUpdateOf(ColumnId) = 10,
     /// A [`Self::Unique`] that compares the `folded` columns, which are among the others, in one case of Unicode.
     UniqueIgnoringUnicodeCase { columns: Vec<ColumnId>, folded: Vec<(ColumnId, Case)> } = 88,
+    /// It belongs to the [`Self::References`] of the same name.
+    Actions(crate::ReferentialActions) = 168,
 }
 
 impl Column {
@@ -345,6 +347,7 @@ impl RuleKind {
     pub fn is_newer_than(&self, rules: &Rules) -> bool {
         match self {
             Self::UniqueIgnoringUnicodeCase { .. } => !rules.has_unicode_case,
+            Self::Actions(_) => !rules.has_referential_actions,
             Self::TextCheck { derived, .. } => {
                 !rules.has_unicode_case && derived.iter().any(|one| one.function.alphabet() == Some(Alphabet::Unicode))
             }

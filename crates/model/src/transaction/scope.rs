@@ -52,15 +52,18 @@ impl KeyScope {
     /// Why the privileges do not cover `statement`, if they do not.
     pub fn refusal(&self, statement: &Statement, catalogue: &Catalogue) -> Option<Reason> {
         let privileges = self.privileges.as_ref()?;
-        let (write, id) = match statement {
-            Statement::Insert { table, .. } => (WriteKind::Insert, *table),
-            Statement::Update { table, .. } => (WriteKind::Update, *table),
-            Statement::Delete { table, .. } => (WriteKind::Delete, *table),
+        let (writes, id): (&[_], _) = match statement {
+            Statement::Insert { table, .. } | Statement::ReserveIds { table, .. } => (&[WriteKind::Insert], *table),
+            Statement::Update { table, .. } => (&[WriteKind::Update], *table),
+            Statement::Delete { table, .. } => (&[WriteKind::Delete], *table),
+            Statement::Upsert(upsert) if upsert.set.is_empty() => (&[WriteKind::Insert], upsert.table),
+            Statement::Upsert(upsert) => (&[WriteKind::Insert, WriteKind::Update], upsert.table),
             Statement::Guard(_) => return None,
             _ => return Some(Reason::StatementOutOfScope),
         };
-        let is_covered = privileges.iter().any(|one| one.write == write && one.table.is_none_or(|table| table == id));
-        (!is_covered).then(|| match catalogue.table(id) {
+        let is_covered =
+            |write| privileges.iter().any(|one| one.write == write && one.table.is_none_or(|table| table == id));
+        writes.iter().find(|write| !is_covered(**write)).map(|&write| match catalogue.table(id) {
             Some(table) => Reason::WriteOutOfScope { write, table: Name::new(&table.name) },
             None => Reason::UnknownTable { number: id.0 },
         })

@@ -49,13 +49,8 @@ pub(super) fn may_only_govern(held_back: &BTreeSet<i64>, signer: Signer) -> bool
 
 pub(super) fn only_governs(transaction: &SignedTransaction) -> bool {
     let writes_rows = |statement: &Statement| {
-        matches!(
-            statement,
-            Statement::Insert { .. }
-                | Statement::Update { .. }
-                | Statement::Delete { .. }
-                | Statement::Govern(Governance::AdvanceJob)
-        )
+        statement.written_table().is_some()
+            || matches!(statement, Statement::ReserveIds { .. } | Statement::Govern(Governance::AdvanceJob))
     };
     transaction.bytes().len() <= EXEMPT_BYTES_MAX && !transaction.transaction().statements.iter().any(writes_rows)
 }

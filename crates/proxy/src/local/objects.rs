@@ -156,7 +156,11 @@ impl<'a> Objects<'a> {
         for rule in &table.rules {
             let check = |text: String| ("c", &[][..], None, format!("CHECK ({text})"));
             let (kind, columns, parent, definition) = match &rule.kind {
-                RuleKind::System | RuleKind::NoUpdate | RuleKind::NoDelete | RuleKind::NoUpdateOf(_) => continue,
+                RuleKind::System
+                | RuleKind::NoUpdate
+                | RuleKind::NoDelete
+                | RuleKind::NoUpdateOf(_)
+                | RuleKind::Actions(_) => continue,
                 RuleKind::Check(condition) => check(spell::condition(table, condition)),
                 RuleKind::TextCheck { derived, condition } => check(spell::text_check(table, derived, condition)),
                 RuleKind::UniqueIgnoringCase { columns, .. } | RuleKind::UniqueIgnoringUnicodeCase { columns, .. } => {
@@ -168,7 +172,11 @@ impl<'a> Objects<'a> {
                 RuleKind::References { columns, parent, parent_columns } => {
                     let parent = self.tables[usize::from(parent.0)];
                     let referred = format!("{}({})", quoted(&parent.1.name), names(parent.1, parent_columns));
-                    let definition = format!("FOREIGN KEY ({}) REFERENCES {referred}", names(table, columns));
+                    let definition = format!(
+                        "FOREIGN KEY ({}) REFERENCES {referred}{}",
+                        names(table, columns),
+                        table.actions_of(rule)
+                    );
                     ("f", &columns[..], Some((parent, &parent_columns[..])), definition)
                 }
             };

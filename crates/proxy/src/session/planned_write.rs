@@ -1,10 +1,14 @@
 //! Writes with `ON CONFLICT` or `RETURNING`. The light client works them out, and this decides when they commit.
 
 use super::{Progress, Session, UNSENT};
-use crate::{problem::Checked, spool::Rows, transaction::Transaction};
+use crate::{
+    problem::Checked,
+    spool::Rows,
+    transaction::{Transaction, count_in_history},
+};
 use std::sync::Arc;
 use troth_client::PagedQuery;
-use troth_model::{Statement, Version};
+use troth_model::{ColumnId, Statement, Version};
 use troth_sql::{Command, WritePlan};
 
 /// PostgreSQL never fails a lone upsert because of another writer, so programs are not ready to try one again.
@@ -32,7 +36,16 @@ impl Session<'_> {
     /// Commits first, and then reads the rows to return from the table's history.
     fn write_alone(&mut self, plan: &Arc<WritePlan>) -> Checked<(Rows, u64)> {
         let (version, count) = self.commit_for_effect(plan)?;
-        let Some(version) = version.filter(|_| !plan.headings.is_empty()) else { return Ok((Rows::of([])?, count)) };
+        let version = match version {
+            Some(version) if !plan.headings.is_empty() => version,
+            Some(version) if plan.has_uncertain_count() => {
+                return Ok((
+                    Rows::of([])?,
+                    count_in_history(&mut self.ledger, plan.table_id, ColumnId::SINCE, version)?,
+                ));
+            }
+            _ => return Ok((Rows::of([])?, count)),
+        };
         let rows = self.ledger.read_after_commit(Ok(PagedQuery::returned_by(plan.clone(), version)))?;
         let count = rows.left;
         Ok((rows, count))

@@ -106,6 +106,11 @@ impl<'a> Binder<'a> {
             for output in &mut returned.outputs {
                 this.take_joined(output, table.columns.len(), &is_changed, &mut joined, target.table.span)?;
             }
+            // The history would show the rows of a cascade too, so the rows to return must come from the query.
+            let cascades = catalogue.cascades_from(id, Some(assigned.clone()).filter(|_| !set.is_empty()));
+            if !returning.is_empty() && cascades.contains(&id) {
+                joined.push(Formula::NULL);
+            }
             let mut outputs = Vec::from_iter((0..table.columns.len()).map(Formula::Slot));
             // A query that reads versions cannot show its transaction's writes.
             if !set.is_empty() || returned.outputs.iter().all(|output| output.reads_only(&|slot| slot != 0)) {
@@ -145,7 +150,7 @@ impl<'a> Binder<'a> {
         };
         let source = Some(Source { query, layout: Layout::Replaced { joined: joined.len(), computed } });
         let Plan { headings, outputs, .. } = returned;
-        let plan = WritePlan { source, headings, outputs, ..WritePlan::new(id, table, statement) };
+        let plan = WritePlan { source, headings, outputs, ..WritePlan::new(id, table, self.rules, statement) };
         if !plan.can_return_after_commit() {
             let problem = "RETURNING cannot show another table's values, or a subquery's, beside now() or _since";
             return Err(span.unsupported(problem, "give the time as a parameter"));

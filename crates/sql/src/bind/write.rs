@@ -176,7 +176,7 @@ impl<'a> Binder<'a> {
         if let Formula::Constant(constant) = &formula {
             return self.fitting(constant, column, *span).map(Expression::Value);
         }
-        let lowered = self.lowering().assignment(formula, &column.kind);
+        let lowered = self.lowering().assignment(formula, &column.kind, self.rules);
         lowered
             .or_else(|| self.lacks_values().then_some(Expression::Value(Value::Null)))
             .ok_or_else(|| beyond_servers(*span))

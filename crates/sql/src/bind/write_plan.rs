@@ -60,7 +60,13 @@ impl<'a> Binder<'a> {
             return Ok(Command::Write(vec![statement]));
         }
         let (table_id, table) = find_stored_table(catalogue, &target.table)?;
-        self.with_returning(WritePlan::new(table_id, table, statement), &target.called, table, returning)
+        if catalogue.cascades_of(&statement).contains(&table_id) {
+            return Err(target
+                .table
+                .span
+                .unsupported("the history cannot tell these rows from a cascade's", "ask a query"));
+        }
+        self.with_returning(WritePlan::new(table_id, table, self.rules, statement), &target.called, table, returning)
     }
 
     /// Binds the clauses that follow the rows of an INSERT.
@@ -80,7 +86,11 @@ impl<'a> Binder<'a> {
             (Some(conflict), Statement::Insert { rows, .. }) => Some(self.on_conflict(conflict, called, table, rows)?),
             _ => None,
         };
-        let plan = WritePlan { on_conflict, source, ..WritePlan::new(table_id, table, statement) };
+        let set = on_conflict.iter().flat_map(|conflict| &conflict.update).flat_map(|update| &update.set);
+        if catalogue.cascades_from(table_id, Some(set.map(|(column, _)| *column).collect())).contains(&table_id) {
+            return Err(called.span.unsupported("this DO UPDATE would cascade into its own table", "use an UPDATE"));
+        }
+        let plan = WritePlan { on_conflict, source, ..WritePlan::new(table_id, table, self.rules, statement) };
         self.with_returning(plan, called, table, &insert.returning)
     }
 

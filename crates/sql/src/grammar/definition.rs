@@ -1,5 +1,6 @@
 //! CREATE and ALTER as PostgreSQL writes them, and two constraints that it lacks: `OWNED BY` and `FOR EACH`.
 
+use troth_model::{ReferentialAction, ReferentialActions};
 use winnow::Parser;
 use winnow::combinator::{alt, not, opt, preceded, repeat};
 
@@ -214,7 +215,12 @@ fn column_rule(input: &mut Input, column: &Name) -> Parsed<Rule> {
         ("generated", alt(("always".void(), ("by", "default").void())), symbol("AS"), symbol("IDENTITY"))
             .map(|_| Rule::Identity(column.clone())),
         "unique".map(|_| Rule::Unique(vec![column.clone()])),
-        references.map(|(table, references)| Rule::ForeignKey { columns: vec![column.clone()], table, references }),
+        references.map(|(table, references, actions)| Rule::ForeignKey {
+            columns: vec![column.clone()],
+            table,
+            references,
+            actions,
+        }),
         check.map(Rule::Check),
     ))
     .parse_next(input)
@@ -227,7 +233,12 @@ fn table_rule(input: &mut Input) -> Parsed<Rule> {
         preceded(("primary", symbol("KEY")), (columns(), include))
             .map(|(columns, include)| Rule::PrimaryKey { columns, include }),
         preceded("unique", columns()).map(Rule::Unique),
-        foreign_key.map(|(columns, (table, references))| Rule::ForeignKey { columns, table, references }),
+        foreign_key.map(|(columns, (table, references, actions))| Rule::ForeignKey {
+            columns,
+            table,
+            references,
+            actions,
+        }),
         preceded(("owned", "by"), need(bracketed(column_name), "a column, in brackets")).map(Rule::OwnedBy),
         preceded(("for", symbol("EACH")), (columns(), need(check, "CHECK")))
             .map(|(columns, check)| Rule::ForEach { columns, check }),
@@ -240,19 +251,33 @@ fn check(input: &mut Input) -> Parsed<Expr> {
     preceded("check", need(bracketed(value), "a condition, in brackets")).parse_next(input)
 }
 
-fn references(input: &mut Input) -> Parsed<(Name, Option<Vec<Name>>)> {
-    let target = preceded("references", (table_name, opt(column_names))).parse_next(input)?;
-    let no_action = || ("no", "action").void();
-    let on_delete =
-        need(alt(("restrict".void(), no_action())), "RESTRICT or NO ACTION: no write spreads to other rows");
-    // RESTRICT would also forbid an UPDATE that gives a row's key to another row, which servers do not check.
-    let on_update = need(
-        no_action(),
-        "NO ACTION: keys are checked only at the end of a statement, and no write spreads to other rows",
-    );
-    let action = ("on", alt((preceded("delete", on_delete), preceded("update", on_update))));
-    repeat::<_, _, (), _, _>(0.., action).parse_next(input)?;
-    Ok(target)
+fn references(input: &mut Input) -> Parsed<(Name, Option<Vec<Name>>, ReferentialActions)> {
+    let (table, columns) = preceded("references", (table_name, opt(column_names))).parse_next(input)?;
+    opt::<_, _, super::Stop, _>(("match", "simple")).parse_next(input)?;
+    let mut actions = ReferentialActions::default();
+    while let Some(is_delete) =
+        opt::<_, _, super::Stop, _>(preceded("on", alt(("delete".value(true), "update".value(false)))))
+            .parse_next(input)?
+    {
+        let action = alt((
+            ("no", "action").value(ReferentialAction::NoAction),
+            "restrict".value(ReferentialAction::Restrict),
+            "cascade".value(ReferentialAction::Cascade),
+            ("set", "null").value(ReferentialAction::SetNull),
+            ("set", "default").value(ReferentialAction::SetDefault),
+        ));
+        *if is_delete { &mut actions.on_delete } else { &mut actions.on_update } =
+            need(action, "NO ACTION, RESTRICT, CASCADE, SET NULL or SET DEFAULT").parse_next(input)?;
+    }
+    let is_undeferrable = opt::<_, _, super::Stop, _>(("not", "deferrable")).parse_next(input)?.is_some();
+    let _ = is_undeferrable || eat(input, "deferrable");
+    if eat(input, "initially") {
+        actions.is_deferred = !is_undeferrable && eat(input, "deferred");
+        if !actions.is_deferred {
+            symbol("IMMEDIATE").parse_next(input)?;
+        }
+    }
+    Ok((table, columns, actions))
 }
 
 fn index(input: &mut Input) -> Parsed<CreateIndex> {

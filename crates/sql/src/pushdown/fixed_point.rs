@@ -7,6 +7,7 @@ use std::mem;
 use troth_model::Operator::{self, *};
 use troth_model::{Type, time};
 
+use crate::callee::Callee;
 use crate::{Formula, Operand};
 
 /// A date that moves by no more than this stays within PostgreSQL's calendar, which is wider than Troth's.
@@ -41,8 +42,21 @@ pub fn for_servers(mut formula: Formula) -> Formula {
             let has_constant = sides.iter().any(|side| matches!(side, Formula::Constant(_)));
             Formula::Compare(comparison, Box::new(if has_constant { sides } else { aligned(sides).0 }))
         }
+        Formula::Case(_) | Formula::Coalesce(_) => with_aligned_choices(formula),
+        _ if matches!(formula.callee(), Some(Callee::Extreme(_))) => with_aligned_choices(formula),
         other => other,
     }
+}
+
+/// Gives one scale to all the values among which a formula chooses.
+fn with_aligned_choices(mut formula: Formula) -> Formula {
+    let conditions = if let Formula::Case(parts) = &formula { parts.len() / 2 } else { 0 };
+    let parts = formula.parts_mut().iter_mut().enumerate();
+    let choices = parts.filter(|(n, _)| n % 2 == 1 || n / 2 >= conditions).map(|(_, part)| (split(part.take()), part));
+    let choices = Vec::from_iter(choices);
+    let scale = choices.iter().map(|((_, scale), _)| *scale).max().unwrap_or(0);
+    choices.into_iter().for_each(|(value, part)| *part = at_scale(value, scale));
+    Formula::scaled(formula, scale)
 }
 
 /// The digits of both sides at one scale, and that scale.

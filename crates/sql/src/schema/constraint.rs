@@ -1,6 +1,6 @@
 //! Constraints, whether they come in CREATE TABLE or in ALTER TABLE.
 
-use troth_model::{Balance, ColumnId, KeyPart, RuleKind, Rules, Table, TableId, Term, Type};
+use troth_model::{Balance, ColumnId, KeyPart, ReferentialActions, RuleKind, Rules, Table, TableId, Term, Type};
 
 use super::{Schema, fresh_name, refuse_system_name, taken};
 use crate::bind::{Binder, find_column, find_columns, find_table};
@@ -82,10 +82,11 @@ impl Schema {
                 self.add_index(table, None, &plain_key(&columns), &[], None, *span)?;
                 (vec![RuleKind::Unique(columns.clone())], columns, "key")
             }
-            Rule::ForeignKey { columns, table: parent, references } => {
+            Rule::ForeignKey { columns, table: parent, references, actions } => {
                 let columns = find_columns(table, columns)?;
                 let parent = if parent.text == table.name { (id, &*table) } else { find_table(&self.tables, parent)? };
-                (vec![foreign_key(table, &columns, parent, references.as_deref(), *span)?], columns, "fkey")
+                let key = foreign_key(table, &columns, parent, references.as_deref(), *span)?;
+                ([key].into_iter().chain(self.actions(*actions, *span)?).collect(), columns, "fkey")
             }
             Rule::NoUpdate | Rule::NoUpdateOf(_) | Rule::NoDelete if !self.rules.has_revoked_writes => {
                 let problem = format!("writes cannot be revoked under version {} of the rules", self.rules.version);
@@ -117,6 +118,20 @@ impl Schema {
         };
         table.rules.extend(kinds.into_iter().map(|kind| troth_model::Rule { name: name.clone(), kind }));
         Ok(())
+    }
+
+    /// `ON DELETE RESTRICT` alone needs no rule of its own, since no row can take over a key within a DELETE.
+    fn actions(&self, actions: ReferentialActions, span: Span) -> Checked<Option<RuleKind>> {
+        if !actions.on_delete.writes()
+            && actions == (ReferentialActions { on_delete: actions.on_delete, ..Default::default() })
+        {
+            return Ok(None);
+        } else if !self.rules.has_referential_actions {
+            let problem =
+                format!("no foreign key is deferred or has actions under version {} of the rules", self.rules.version);
+            return Err(span.mistake(problem, "write NO ACTION, or leave the clause out").of(ErrorKind::Unsupported));
+        }
+        Ok(Some(RuleKind::Actions(actions)))
     }
 
     /// A schema file for earlier rules must give the catalogue that it always has, so its CHECKs go by UTC unasked.

@@ -28,6 +28,8 @@ pub struct Step {
     pub sets_unforeseen: Columns,
     /// Committed rows of other tables that its check has fetched. Later writes often refer to the same ones.
     pub parents: Vec<(TableId, Row)>,
+    /// The tables that its foreign keys' actions may have written to. Their rows cannot be foreseen.
+    pub cascades: Vec<TableId>,
     pub gaps: Vec<Gap>,
     /// Whether its check has asked for the holders of keys.
     pub has_asked: bool,

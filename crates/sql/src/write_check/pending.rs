@@ -2,7 +2,7 @@
 //!
 //! A foreign key may refer to one of these. Any other value without a holder has no parent at that height.
 
-use troth_model::{ColumnId, Decimal, Table, Timestamp, Transaction, Type, Value};
+use troth_model::{ColumnId, Table, Timestamp, Transaction, Value};
 
 use super::effects::Step;
 use super::keys::Key;
@@ -48,10 +48,7 @@ pub fn foreseen(
                 }
                 row[id.index()] = if column.kind.is_time() {
                     let time = now.ok_or(Lack::Time)?.after(delay);
-                    column
-                        .kind
-                        .fit(Decimal { digits: time.int().into(), scale: Type::NOW.scale() })
-                        .unwrap_or(Value::Null)
+                    column.kind.fit_now(time).unwrap_or(Value::Null)
                 } else if column.is_identity() {
                     Value::Int(greatest(id).ok_or(Lack::GreatestId(id))?.saturating_add(number))
                 } else {

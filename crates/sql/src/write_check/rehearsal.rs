@@ -92,10 +92,29 @@ impl<'a> Rehearsal<'a> {
 
     fn run(&mut self, statement: &Statement) {
         let Some((id, condition)) = target(statement) else { return };
-        let (removed, added, parents, gaps, has_asked) = Default::default();
-        let mut step =
-            Step { table: id, removed, added, unknown: Step::UNFORESEEN, sets_unforeseen: 0, parents, gaps, has_asked };
-        if let Some(table) = self.catalogue.table(id).map(Table::as_enforced) {
+        let (removed, added, parents, cascades, gaps, has_asked) = Default::default();
+        let mut step = Step {
+            table: id,
+            removed,
+            added,
+            unknown: Step::UNFORESEEN,
+            sets_unforeseen: 0,
+            parents,
+            cascades,
+            gaps,
+            has_asked,
+        };
+        if let Statement::Upsert(upsert) = statement
+            && self.catalogue.table(id).is_some()
+        {
+            let unknown = *self.load(id);
+            let has_conflict = self.live_rows(id).any(|(_, row)| upsert.key.selects(&row::cells(row)));
+            match upsert.resolved(has_conflict) {
+                _ if unknown == Step::UNFORESEEN => {}
+                Some(resolved) => return self.run(&resolved),
+                None => step.unknown = 0,
+            }
+        } else if let Some(table) = self.catalogue.table(id).map(Table::as_enforced) {
             self.range = None;
             match row_checks::is_allowed(&table, statement) {
                 Ok(()) => {
@@ -106,6 +125,9 @@ impl<'a> Rehearsal<'a> {
                 Err(reason) => self.note(reason, None),
             }
             *self.load(id) |= step.unknown;
+        }
+        if step.unknown == Step::UNFORESEEN {
+            self.note_cascades(statement, &mut step);
         }
         self.steps.push(step);
     }
@@ -153,14 +175,22 @@ impl<'a> Rehearsal<'a> {
             step.added.push((key.unwrap_or_else(|| [&[Value::Null], &place[..]].concat()), row));
         }
         *self.load(id) |= step.unknown;
+        if !old.is_empty() {
+            self.note_cascades(statement, step);
+        }
         self.replace(table, &old, step);
         Ok(())
+    }
+
+    fn note_cascades(&mut self, statement: &Statement, step: &mut Step) {
+        step.cascades = self.catalogue.cascades_of(statement);
+        step.cascades.iter().for_each(|&table| *self.load(table) = Step::UNFORESEEN);
     }
 
     /// As on validators, all rows go out before any comes in. The checks are in PostgreSQL's order.
     fn replace(&mut self, table: &Table, old: &[Row], step: &Step) {
         let id = step.table;
-        let member = self.check.writer.as_ref().and_then(|writer| writer.member.get().copied());
+        let member = self.check.writer.as_ref().and_then(|writer| writer.member());
         let uniques = table.rules.iter().filter_map(|rule| Some((&rule.name, Key::of_unique(id, rule)?)));
         let uniques = [(&table.indexes[0].name, Key::new(id, &table.primary_key))].into_iter().chain(uniques);
         let uniques = Vec::from_iter(uniques.map(|(name, key)| (name, self.number(key))));
@@ -203,6 +233,9 @@ impl<'a> Rehearsal<'a> {
     /// Checks that each new row has the parent that `rule` demands, if that is a foreign key.
     fn find_parents(&mut self, table: &Table, rule: &Rule, old: &[Row], step: &Step) {
         let RuleKind::References { columns, parent, parent_columns } = &rule.kind else { return };
+        if table.actions_of(rule).is_deferred {
+            return;
+        }
         let own = Key::new(step.table, columns);
         let number = self.number(Key::new(*parent, parent_columns));
         let mut foreseen = None;
@@ -234,6 +267,9 @@ impl<'a> Rehearsal<'a> {
             return Some(Holders::new());
         }
         let steps = self.check.effects.0.iter().map(|step| &**step).chain(&self.steps).chain([present]);
+        if steps.clone().any(|step| step.cascades.contains(&key.table)) {
+            return None;
+        }
         let steps = Vec::from_iter(steps.filter(|step| step.table == key.table));
         if steps.iter().any(|step| is_among(step.sets_unforeseen)) {
             return None;
@@ -250,7 +286,7 @@ impl<'a> Rehearsal<'a> {
     /// Checks that no row of `child` refers to an `old` row whose key is gone, if `rule` is a foreign key to their table.
     fn find_orphans(&mut self, table: &Table, id: TableId, old: &[Row], child: (TableId, &Table), rule: &Rule) {
         let RuleKind::References { columns, parent, parent_columns } = &rule.kind else { return };
-        if *parent != id || *self.load(child.0) == Step::UNFORESEEN {
+        if *parent != id || child.1.actions_of(rule).is_deferred || *self.load(child.0) == Step::UNFORESEEN {
             return;
         }
         let own = self.number(Key::new(id, parent_columns));
@@ -295,7 +331,8 @@ impl<'a> Rehearsal<'a> {
         {
             self.put(id, primary.value(table, row).unwrap_or_default(), row.clone());
         }
-        let mut unknown = 0;
+        let mut unknown =
+            if check.effects.0.iter().any(|step| step.cascades.contains(&id)) { Step::UNFORESEEN } else { 0 };
         let mut name = (id.0.into(), Vec::new());
         for step in check.effects.0.iter().filter(|step| step.table == id) {
             unknown |= step.unknown;

@@ -90,7 +90,7 @@ impl OnConflict {
             // PostgreSQL applies each CHECK before it looks for a conflict. Validators will reject such a row's INSERT.
             let holder = holder.filter(|_| !breaks_a_check(&plan.table, &row));
             if let (Some(guarded), Some((Some(place), arbiter))) = (&mut *guarded, holder) {
-                guarded.push(plan.guard_of(&found[place], &self.arbiters[arbiter]));
+                guarded.push(plan.guard_of(self, &found[place], &self.arbiters[arbiter]));
             }
             match (holder.map(|(place, _)| place), &self.update) {
                 (None, _) => {
@@ -166,7 +166,7 @@ impl OnConflict {
         self.update.iter().any(|update| reads(&update.filter, column) || update.set.iter().any(is_reading))
     }
 
-    fn holders(&self, found: &[Row]) -> Holders {
+    pub(super) fn holders(&self, found: &[Row]) -> Holders {
         let mut holders = Holders::new();
         for (place, row) in found.iter().enumerate() {
             holders.extend(self.keys(row).map(|key| (key, Some(place))));
@@ -174,7 +174,7 @@ impl OnConflict {
         holders
     }
 
-    fn keys(&self, row: &Row) -> impl Iterator<Item = (usize, Vec<Value>)> {
+    pub(super) fn keys(&self, row: &Row) -> impl Iterator<Item = (usize, Vec<Value>)> {
         self.arbiters.iter().enumerate().filter_map(|(n, columns)| Some((n, self.key(columns, row)?)))
     }
 
@@ -190,7 +190,7 @@ impl OnConflict {
 }
 
 /// A CHECK that reads what validators have yet to generate is passed over.
-fn breaks_a_check(table: &Table, row: &Row) -> bool {
+pub(super) fn breaks_a_check(table: &Table, row: &Row) -> bool {
     let generated = (0..row.len()).filter(|&n| table.columns[n].is_placeholder(row[n].cell()));
     let unknown = Vec::from_iter(generated.map(|n| ColumnId(n as u8)).chain([ColumnId::NOW]));
     let is_broken = |check: &Condition, row: &Row| {
@@ -213,7 +213,11 @@ fn breaks_a_check(table: &Table, row: &Row) -> bool {
 
 impl DoUpdate {
     /// `None` if its WHERE leaves the row as it is.
-    fn set_for(&self, plan: &WritePlan, both: &[Value]) -> Result<Option<Vec<(ColumnId, Expression)>>, ValueError> {
+    pub(super) fn set_for(
+        &self,
+        plan: &WritePlan,
+        both: &[Value],
+    ) -> Result<Option<Vec<(ColumnId, Expression)>>, ValueError> {
         if !self.filter.holds(both)? {
             return Ok(None);
         }

@@ -1,18 +1,33 @@
-//! The ids of an INSERT, foreseen before it commits. Object-relational mappers need them in the middle of a transaction.
+//! The ids of an INSERT, foreseen before it commits. This is for a transaction that cannot [reserve](super::generating) them.
 //!
 //! Validators count on from the greatest id that the column has held. The transaction reads that id, and so aborts if another
 //! takes the next one first. An id can also be taken without a trace, by a row that is inserted and deleted in one transaction.
 //! So guards check the ids that were really given.
 
 use troth_model::{
-    ColumnId, Comparison, Condition, Guard, Order, Range, Rows, Sort, Statement, Table, TableId, Value, Versions,
+    Catalogue, ColumnId, Comparison, Condition, Guard, Order, Range, Rows, Sort, Statement, TableId, Value, Versions,
+    system::id_ranges,
 };
 
 use super::{Row, WritePlan, admitted, whole_rows};
-use crate::{Plan, ValueError};
+use crate::{Command, Plan, ValueError, quoted_name};
 
-/// A query for the greatest value of a column in any row, live or old.
-pub fn greatest_id(id: TableId, table: &Table, column: ColumnId) -> Plan {
+/// A query for the greatest id that any row has held in a column, or that is reserved.
+pub fn greatest_id(catalogue: &Catalogue, id: TableId, column: ColumnId) -> Plan {
+    let table = catalogue.table(id).expect("no table is ever taken out of a catalogue");
+    if catalogue.rules().has_reserved_values {
+        let [name, of_table] = [&table.columns[column.index()].name, &table.name].map(|name| quoted_name(name));
+        let sql = format!(
+            "SELECT greatest((SELECT max({name}) FROM {of_table} FOR SYSTEM_TIME ALL), \
+             (SELECT max(last_id) FROM {} WHERE table_id = {} AND column_id = {}))",
+            id_ranges::NAME,
+            id.0,
+            column.0
+        );
+        if let Ok(Command::Select(plan)) = crate::parse(&sql, &[], catalogue) {
+            return plan;
+        }
+    }
     let mut plan =
         Plan { limit: Some(1), read_in_order: true, ..whole_rows(id, table, Condition::TRUE, Versions::All) };
     let order = Order::total([Sort { column, descending: true, nulls_first: true }], table, Versions::All);
@@ -25,14 +40,14 @@ pub fn greatest_id(id: TableId, table: &Table, column: ColumnId) -> Plan {
 impl WritePlan {
     /// The first identity column that an INSERT returns.
     pub(super) fn foreseen_identity(&self) -> Option<ColumnId> {
-        let mut columns = (0..self.table.columns.len() as u8).map(ColumnId);
+        let mut columns = self.generated_columns();
         let returned = columns.find(|&id| self.table.columns[id.index()].is_identity() && self.returns(id));
         returned.filter(|_| matches!(self.statement, Statement::Insert { .. }))
     }
 
     /// A query for the greatest id of any row, live or old. `None` unless the write returns new ids.
-    pub fn read_of_greatest_id(&self) -> Option<Plan> {
-        Some(greatest_id(self.table_id, &self.table, self.foreseen_identity()?))
+    pub fn read_of_greatest_id(&self, catalogue: &Catalogue) -> Option<Plan> {
+        Some(greatest_id(catalogue, self.table_id, self.foreseen_identity()?))
     }
 
     /// The rows that would have taken the ids after `greatest`. A write to any other leaves the foreseen ids right.

@@ -4,7 +4,7 @@
 //! only grow, so they are tried on far later values too. An expression that passes both, and whose form shows that it cannot
 //! fail between them, is safe. Otherwise guards hold validators to the foreseen ids, and any other write is refused.
 
-use troth_model::{ColumnId, Datum, Decimal, Height, Operator, Timestamp, Transaction, Type, Value, Version};
+use troth_model::{ColumnId, Datum, Height, Operator, Timestamp, Transaction, Type, Value, Version};
 
 use super::{Row, WritePlan, reads};
 use crate::{ErrorKind, Formula, ValueError, callee::Callee};
@@ -116,7 +116,7 @@ impl WritePlan {
                 continue;
             }
             *value = if column.kind.is_time() {
-                column.kind.fit(Decimal { digits: time.int().into(), scale: 3 }).unwrap_or(Value::Null)
+                column.kind.fit_now(time).unwrap_or(Value::Null)
             } else if column.is_identity() {
                 // Only a table's first identity has been numbered.
                 Value::Int(1)

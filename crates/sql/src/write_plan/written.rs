@@ -51,7 +51,7 @@ impl WritePlan {
     /// The history has no joined values, so the query is asked again for those. That must then give what it gave before.
     pub(crate) fn can_return_after_commit(&self) -> bool {
         let uses_now = self.source.iter().flat_map(|source| &source.query.compound).any(|compound| compound.uses_now);
-        !self.returns_joined_values() || !(uses_now || self.unforeseeable_column().is_some())
+        !self.returns_joined_values() || !(uses_now || self.returned_placeholders().next().is_some())
     }
 
     fn returns_joined_values(&self) -> bool {

@@ -43,30 +43,35 @@ impl TestChain {
     pub fn complete(&self, reading: &mut PagedQuery) -> Result<Vec<Vec<Datum>>, Invalid> {
         let mut rows = Vec::new();
         while !reading.is_complete() {
-            let value = self.ask(reading.next_query(0)?);
-            let (as_of, header, age, failures) = (value.as_of, value.header().clone(), Duration::ZERO, Vec::new());
-            let warrant = Warrant {
-                as_of,
-                header,
-                age,
-                wire_bytes: 0,
-                replies: 1,
-                age_proven: false,
-                with_reading: false,
-                lineage_bytes: 0,
-                server: 0,
-                failures,
-            };
-            let reply = Accepted {
-                value,
-                warrant,
-                catalogue: self.catalogue().clone().into(),
-                proofs: Default::default(),
-                wasted_bytes: 0,
-                call: Default::default(),
-            };
-            rows.append(&mut reading.accept(reply)?.rows);
+            rows.append(&mut self.answer_once(reading)?);
         }
         Ok(rows)
+    }
+
+    /// Answers the next query of `reading`, and returns the rows that it adds.
+    pub fn answer_once(&self, reading: &mut PagedQuery) -> Result<Vec<Vec<Datum>>, Invalid> {
+        let value = self.ask(reading.next_query(0)?);
+        let (as_of, header, age, failures) = (value.as_of, value.header().clone(), Duration::ZERO, Vec::new());
+        let warrant = Warrant {
+            as_of,
+            header,
+            age,
+            wire_bytes: 0,
+            replies: 1,
+            age_proven: false,
+            with_reading: false,
+            lineage_bytes: 0,
+            server: 0,
+            failures,
+        };
+        let reply = Accepted {
+            value,
+            warrant,
+            catalogue: self.catalogue().clone().into(),
+            proofs: Default::default(),
+            wasted_bytes: 0,
+            call: Default::default(),
+        };
+        Ok(reading.accept(reply)?.rows)
     }
 }

@@ -3,6 +3,7 @@
 //! `TROTH_STATEMENTS` sets how many to run, and `TROTH_SEED` the first seed.
 
 mod computed_writes;
+mod foreign_keys;
 mod letters;
 mod oracle;
 mod transactions;
@@ -50,6 +51,12 @@ fn writes_that_are_computed_from_queries_agree_with_postgresql() {
     let chain = || TestChain::new(computed_writes::TABLES);
     computed_writes::compare(seed, false, &mut chain(), &mut server.new_database());
     computed_writes::compare(seed, true, &mut Client(chain(), Session::default()), &mut server.new_database());
+}
+
+#[test]
+fn deferred_and_cascading_foreign_keys_agree_with_postgresql() {
+    let (server, mut client) = (Server::start(), Client(TestChain::new(foreign_keys::TABLES), Session::default()));
+    foreign_keys::compare(setting("TROTH_SEED", 0), &mut client, &mut server.new_database());
 }
 
 /// The session that the command has. The SDKs share its transactions.

@@ -254,3 +254,44 @@ fn replies_for(chain: &TestChain, session: &mut Session, writes: impl Iterator<I
     });
     replies.map(|replies| replies as u64).sum()
 }
+
+/// A transaction leaves its ids and UUIDs to validators under rules 3, and under any rules if it has no key to reserve with.
+#[test]
+fn a_foreign_key_may_refer_to_just_those_keys_that_would_be_generated() {
+    for rules in [Rules::V3, Rules::V4] {
+        let mut schema = Schema::with_rules(rules);
+        let tables = "
+            CREATE TABLE p (id SERIAL PRIMARY KEY, n INT); CREATE TABLE u (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT);
+            CREATE TABLE d (day DATE PRIMARY KEY DEFAULT current_date, n INT);
+            CREATE TABLE c (id INT PRIMARY KEY, p INT REFERENCES p, u UUID REFERENCES u, d DATE REFERENCES d)";
+        schema.read(tables).unwrap();
+        let mut chain = crate::governed(schema.finish());
+        crate::commit(&mut chain, 1, "INSERT INTO p (n) VALUES (0), (9)");
+        crate::commit(&mut chain, 1, "DELETE FROM p WHERE n = 9");
+        let today = crate::shown(&chain.select("SELECT current_date").rows);
+        let two = "INSERT INTO p (n) VALUES (1), (2)";
+        let moved = [two, "UPDATE p SET n = 7 WHERE n = 1", "DELETE FROM p WHERE n = 2"];
+        let unforeseen = [two, "UPDATE p SET n = 7 WHERE id = 1"];
+        for (parents, column, value, has_parent) in [
+            (&[two][..], "p", "1", true),
+            (&[two], "p", "2", false),
+            (&[two], "p", "4", true),
+            (&[two], "p", "5", false),
+            (&moved, "p", "3", true),
+            (&moved, "p", "4", false),
+            (&unforeseen, "p", "3", true),
+            (&unforeseen, "p", "5", false),
+            (&["INSERT INTO u (n) VALUES (1)"], "u", "00000000-0000-4000-8000-000000000000", false),
+            (&["INSERT INTO d (n) VALUES (1)"], "d", &today, true),
+            (&["INSERT INTO d (n) VALUES (1)"], "d", "1999-01-01", false),
+        ] {
+            let (mut session, child) =
+                (begin(&chain, parents), format!("INSERT INTO c (id, {column}) VALUES (1, '{value}')"));
+            if has_parent {
+                [&*child, "SELECT * FROM c"].into_iter().for_each(|sql| drop(chain.run(&mut session, sql).unwrap()));
+            } else {
+                assert_eq!(violation(&chain, &mut session, &child), "missing_parent", "{parents:?}; {child}");
+            }
+        }
+    }
+}

@@ -3,6 +3,7 @@
 mod audits;
 mod audits_at_random;
 mod calendar;
+mod cascades;
 mod checked_writes;
 mod claims;
 mod closed_books;
@@ -17,6 +18,7 @@ mod letters;
 mod meaning;
 mod pages;
 mod planned_writes;
+mod reserved;
 mod revoked;
 mod safeguards;
 mod text;

@@ -5,11 +5,19 @@ use troth_client::{Invalid, PagedQuery, Session};
 use troth_model::{Ending, Receipt};
 use troth_sql::Command;
 use troth_testkit::{Ran, TestChain};
+use troth_verify::AnswerError;
 
 const SCHEMA: &str = "
     CREATE TABLE jars (id INT PRIMARY KEY, owner TEXT, shelf INT, coins INT, seen TIMESTAMPTZ, UNIQUE (owner, shelf));
     CREATE TABLE notes (id BIGSERIAL PRIMARY KEY, words TEXT UNIQUE, n INT, at TIMESTAMPTZ DEFAULT now());
     CREATE TABLE tickets (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT);";
+
+/// Under these rules a client generates no value, and validators run no upsert.
+fn under_rules_3(text: &str) -> TestChain {
+    let mut schema = troth_sql::Schema::with_rules(troth_model::Rules::V3);
+    schema.read(text).unwrap();
+    TestChain::with_catalogue(schema.finish())
+}
 
 fn begin(chain: &TestChain) -> Session {
     let mut session = Session::default();
@@ -49,7 +57,7 @@ fn an_upsert_aborts_only_if_another_write_touches_its_keys() {
     ];
     for action in ["NOTHING", "UPDATE SET coins = jars.coins + excluded.coins"] {
         for (other, aborts) in others {
-            let mut chain = TestChain::new(SCHEMA);
+            let mut chain = under_rules_3(SCHEMA);
             commit(&mut chain, 0, "INSERT INTO jars (id, coins) VALUES (1, 10)");
             let mut session = begin(&chain);
             let upsert = format!("INSERT INTO jars (id, coins) VALUES (1, 5), (2, 5) ON CONFLICT (id) DO {action}");
@@ -116,7 +124,7 @@ fn foreseen_ids_are_the_stored_ones_or_nothing_commits() {
 
 #[test]
 fn what_only_validators_know_is_returned_after_the_commit() {
-    let mut chain = TestChain::new(SCHEMA);
+    let mut chain = under_rules_3(SCHEMA);
     for sql in [
         "INSERT INTO notes (n) VALUES (1) RETURNING at",
         "INSERT INTO tickets (n) VALUES (1) RETURNING *",
@@ -216,7 +224,7 @@ fn upsert_into_tree(rows: &str) -> Ending {
 
 #[test]
 fn a_write_whose_returning_fails_on_a_generated_value_is_not_sent() {
-    let mut chain = TestChain::new(SCHEMA);
+    let mut chain = under_rules_3(SCHEMA);
     commit(&mut chain, 0, "INSERT INTO notes (n) VALUES (0)");
     for sql in [
         "INSERT INTO notes (n) VALUES (0) RETURNING id / n",
@@ -318,7 +326,10 @@ const ADD: &str = "INSERT INTO hot VALUES (1, 'a', 5) ON CONFLICT (id) DO UPDATE
 const RIVAL: &str = "UPDATE hot SET n = n + 100, sum = sum + 0.07";
 
 fn hot_chain() -> TestChain {
-    let mut chain = TestChain::new(HOT);
+    with_hot_rows(TestChain::new(HOT))
+}
+
+fn with_hot_rows(mut chain: TestChain) -> TestChain {
     commit(&mut chain, 0, "INSERT INTO hot VALUES (1, 'a', 10, 1.25), (2, 'b', 20, -1.25)");
     chain
 }
@@ -328,14 +339,20 @@ fn hot_rows(chain: &TestChain) -> String {
 }
 
 /// Lets `rival` commit between the `statements` and their commit, and returns whether that succeeded. The rows must then be
-/// as if they had run after it.
+/// as if they had run after it. The answer is that of rules 3, and the newest rules may not abort where those commit.
 fn commits_after(rival: &str, statements: &[&str]) -> bool {
+    let [old, new] = [under_rules_3, TestChain::new].map(|found| commits_on(found, rival, statements));
+    assert!(new || !old, "{statements:?} after {rival}");
+    old
+}
+
+fn commits_on(found: fn(&str) -> TestChain, rival: &str, statements: &[&str]) -> bool {
     let open = |chain: &TestChain, first: &[&str]| {
         let mut session = begin(chain);
         first.iter().chain(statements).for_each(|sql| drop(chain.run(&mut session, sql).unwrap()));
         session
     };
-    let (mut raced, mut serial) = (hot_chain(), hot_chain());
+    let (mut raced, mut serial) = (with_hot_rows(found(HOT)), with_hot_rows(found(HOT)));
     let session = open(&raced, &[]);
     commit(&mut raced, 1, rival);
     commit(&mut serial, 1, rival);
@@ -345,7 +362,14 @@ fn commits_after(rival: &str, statements: &[&str]) -> bool {
         let session = open(&serial, &["SELECT count(*) FROM hot"]);
         assert_eq!(end(&mut serial, session, "COMMIT").ending, Ending::Committed);
     }
-    assert!(!matches!(ending, Ending::Rejected(_)), "{statements:?} after {rival}: {ending:?}");
+    // An upsert that validators run is rejected just as it would be if it had begun after its rival.
+    if let Ending::Rejected(reason) = &ending {
+        let mut session = begin(&serial);
+        let error = statements.iter().find_map(|sql| serial.run(&mut session, sql).err());
+        let is_same =
+            matches!(error, Some(Invalid::Answer(AnswerError::Violation(own))) if own.code() == reason.code());
+        assert!(is_same && raced.catalogue().rules().has_conditional_writes, "{statements:?} after {rival}: {reason}");
+    }
     assert_eq!(hot_rows(&raced), hot_rows(&serial), "{statements:?} after {rival}");
     ending == Ending::Committed
 }
@@ -413,10 +437,11 @@ fn a_lone_write_aborts_for_its_returning_only_if_that_could_fail_on_the_changed_
 }
 
 #[test]
-#[should_panic(expected = "FA5:")]
-fn an_upsert_that_only_the_client_can_compute_commits_on_a_hot_row() {
+fn an_upsert_that_chooses_between_values_commits_on_a_hot_row() {
     let upsert = upsert_of_both("(id) DO UPDATE SET n = greatest(hot.n, excluded.n)");
-    assert!(commits_after(RIVAL, &[&upsert]), "FA5: PostgreSQL would wait, and compute it again");
+    for rival in [RIVAL, "DELETE FROM hot WHERE id = 2"] {
+        assert!(commits_on(TestChain::new, rival, &[&upsert]), "{rival}");
+    }
 }
 
 #[test]

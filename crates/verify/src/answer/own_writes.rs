@@ -55,6 +55,10 @@ pub enum Unforeseen {
          read before writing, or after COMMIT"
     )]
     Generated,
+    #[error(
+        "a foreign key's action may have changed this table, which shows only once it has committed; read before writing, or after COMMIT"
+    )]
+    Cascade,
     #[error("an enumeration that an earlier write of the transaction reads as text has gained a label; begin again")]
     Labels,
 }
@@ -74,6 +78,9 @@ impl OwnWrites {
             {
                 return Err(Unforeseen::Keys.into());
             }
+            if statements.iter().any(|statement| catalogue.cascades_of(statement).contains(&id)) {
+                return Err(Unforeseen::Cascade.into());
+            }
             let own: Vec<_> = statements.iter().filter(|one| table_of(one) == Some(id)).cloned().collect();
             match catalogue.table(id).filter(|_| !own.is_empty()) {
                 None => {}
@@ -82,11 +89,13 @@ impl OwnWrites {
                 Some(table) if own.iter().any(|one| has_generated_value(one, table)) => {
                     return Err(Unforeseen::Generated.into());
                 }
-                Some(table) if own.iter().filter_map(condition_of).any(|it| meets_unknown_labels(it, table)) => {
+                Some(table)
+                    if own.iter().filter_map(Statement::condition).any(|it| meets_unknown_labels(it, table)) =>
+                {
                     return Err(Unforeseen::Labels.into());
                 }
                 Some(table) => {
-                    let conditions: Vec<_> = own.iter().filter_map(condition_of).cloned().collect();
+                    let conditions: Vec<_> = own.iter().filter_map(Statement::condition).cloned().collect();
                     let rows = Some(Rows { order: Order::total([], table, Versions::Live), limit: None });
                     let search =
                         (!conditions.is_empty()).then(|| Scan { rows, ..Scan::new(id, Condition::Or(conditions)) });
@@ -166,7 +175,7 @@ impl OwnWrites {
     /// The answer depended on which rows the statements touch, too.
     pub fn ranges(&self) -> impl Iterator<Item = Range> {
         self.0.iter().flat_map(|(&table, written)| {
-            let conditions = written.statements.iter().filter_map(condition_of).cloned();
+            let conditions = written.statements.iter().filter_map(Statement::condition).cloned();
             conditions.map(move |condition| Range { table, condition, last: None })
         })
     }
@@ -208,7 +217,12 @@ fn run(table: &Table, statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Re
                 }
             }
             Statement::Delete { condition, .. } => rows.retain(|values| !condition.selects(&row::cells(values))),
+            Statement::Upsert(upsert) => {
+                let has_conflict = rows.iter().any(|values| upsert.key.selects(&row::cells(values)));
+                rows = run(table, upsert.resolved(has_conflict).as_slice(), rows)?;
+            }
             Statement::Guard(_)
+            | Statement::ReserveIds { .. }
             | Statement::Authorise { .. }
             | Statement::Revoke { .. }
             | Statement::Replace { .. }
@@ -238,37 +252,22 @@ fn updated(table: &Table, old: &[Value], set: &[(ColumnId, Expression)]) -> Resu
 
 fn table_of(statement: &Statement) -> Option<TableId> {
     match statement {
-        Statement::Insert { table, .. } | Statement::Update { table, .. } | Statement::Delete { table, .. } => {
-            Some(*table)
-        }
         Statement::Authorise { .. }
         | Statement::Revoke { .. }
         | Statement::Replace { .. }
         | Statement::SetScope { .. } => Some(system::keys::TABLE),
-        Statement::Guard(_) | Statement::Govern(_) => None,
-    }
-}
-
-fn condition_of(statement: &Statement) -> Option<&Condition> {
-    match statement {
-        Statement::Update { condition, .. } | Statement::Delete { condition, .. } => Some(condition),
-        _ => None,
+        _ => statement.written_table(),
     }
 }
 
 #[inline(never)]
 fn has_generated_value(statement: &Statement, table: &Table) -> bool {
-    match statement {
-        Statement::Insert { rows, .. } => {
-            let mut cells = rows.iter().flat_map(|values| table.declared().iter().zip(values));
-            cells.any(|(column, value)| column.is_placeholder(value.cell()))
-        }
-        Statement::Update { set, .. } => set.iter().any(|(_, value)| value.mentions(ColumnId::NOW)),
-        _ => false,
-    }
+    let mut cells = statement.rows().iter().flat_map(|values| table.declared().iter().zip(values));
+    cells.any(|(column, value)| column.is_placeholder(value.cell()))
+        || statement.set().iter().any(|(_, value)| value.mentions(ColumnId::NOW))
 }
 
 fn reads_versions(statement: &Statement) -> bool {
-    condition_of(statement).is_some_and(|condition| condition.mentions(ColumnId::SINCE))
-        || matches!(statement, Statement::Update { set, .. } if set.iter().any(|(_, to)| to.mentions(ColumnId::SINCE)))
+    statement.condition().is_some_and(|condition| condition.mentions(ColumnId::SINCE))
+        || statement.set().iter().any(|(_, to)| to.mentions(ColumnId::SINCE))
 }

@@ -1,4 +1,4 @@
-// Writes that the client computes from a query. Each joins a row to at most one other, so PostgreSQL has no choice to make.
+// Writes that choose between values, or that the client computes from a query. Each joins a row to at most one other, so PostgreSQL has no choice to make.
 
 import type { Random } from "./random.js";
 
@@ -6,7 +6,10 @@ import type { Random } from "./random.js";
 export function computedWrite(random: Random, table: string, condition: string): string {
   const [id, n] = [random.below(16), random.below(6)];
   const chosen = `SELECT id FROM ${table} WHERE ${condition}`;
+  const upsert = `INSERT INTO funds AS f (id, budget) VALUES (${id}, ${n}) ON CONFLICT (id) DO UPDATE SET budget =`;
   return random.pick([
+    `${upsert} greatest(f.budget, excluded.budget)`,
+    `${upsert} CASE WHEN f.region IS NULL THEN coalesce(f.budget, 0) + 1 ELSE 0 END WHERE f.budget <> excluded.budget`,
     `UPDATE gifts g SET amount = CASE WHEN g.amount > ${n} THEN 0 ELSE coalesce(g.amount, 0) + 2 END WHERE id >= ${id}`,
     `UPDATE gifts g SET amount = f.budget FROM funds f WHERE f.id = g.fund AND g.id < ${id} RETURNING g.id, f.region`,
     `UPDATE funds SET budget = (SELECT count(*) FROM gifts WHERE gifts.fund = funds.id) WHERE id IN (${chosen})`,

@@ -198,6 +198,9 @@ export class Workload extends Random {
       undoneBy(drop(), `${add} UNIQUE (${key})`),
       undoneBy(drop(), `${add} CHECK (${column} <> ${this.#value(column)} OR id < 12)`),
       undoneBy(drop(), `${add} FOREIGN KEY (fund) REFERENCES ${this.#table()}`),
+      ...(this.hasNewestRules
+        ? [undoneBy(drop(), `${add} FOREIGN KEY (fund) REFERENCES ${this.#table()} DEFERRABLE INITIALLY DEFERRED`)]
+        : []),
       undoneBy(drop(), `${add} OWNED BY (charity)`, `${add} CHECK (charity = 1)`),
       undoneBy(
         drop(notNull),

@@ -77,17 +77,11 @@ impl Reason {
 fn texts_of(transaction: &Transaction) -> Vec<&[u8]> {
     let mut values = Vec::new();
     for statement in &transaction.statements {
-        match statement {
-            Statement::Insert { rows, .. } => values.extend(rows.iter().flatten()),
-            Statement::Update { set, condition, .. } => {
-                values.extend(set.iter().filter_map(|(_, assigned)| constant(assigned)));
-                add_values(condition, &mut values);
-            }
-            Statement::Delete { condition, .. } => add_values(condition, &mut values),
-            Statement::Guard(guard) => {
-                values.extend([&guard.claim.left, &guard.claim.right].into_iter().filter_map(constant))
-            }
-            _ => {}
+        values.extend(statement.rows().iter().flatten());
+        values.extend(statement.set().iter().filter_map(|(_, assigned)| constant(assigned)));
+        statement.condition().into_iter().for_each(|condition| add_values(condition, &mut values));
+        if let Statement::Guard(guard) = statement {
+            values.extend([&guard.claim.left, &guard.claim.right].into_iter().filter_map(constant));
         }
     }
     values.into_iter().filter_map(|value| value.cell().bytes()).collect()

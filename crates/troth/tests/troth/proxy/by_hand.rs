@@ -409,12 +409,11 @@ fn a_lone_write_returns_its_uuid_although_its_sync_comes_apart_from_its_flush() 
 }
 
 #[test]
-#[should_panic(expected = "DF8:")]
 fn a_lone_write_returns_its_uuid_although_its_sync_is_late() {
     let site = site_on("CREATE TABLE t (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), body TEXT);");
     let proxy = Proxy::start(&site, &KEY);
     // A Parse after the Flush hides the Sync, as its late arrival would.
     let told = flushed(&proxy, ["INSERT INTO t (body) VALUES ('a') RETURNING id".into()]);
-    assert!(!told.contains("E(0A000"), "DF8: it was taken for a part of a longer transaction");
+    assert!(!told.contains("E(0A000"), "it was taken for a part of a longer transaction");
     assert_eq!(told, "1 2 D C(INSERT 0 1) 1 Z(I)");
 }

@@ -76,43 +76,6 @@ fn a_query_shows_no_orphan_beside_a_parent_whose_id_is_yet_to_be_generated() {
 }
 
 #[test]
-fn a_foreign_key_may_refer_to_just_those_keys_that_would_be_generated() {
-    let site = site_on(
-        "CREATE TABLE p (id SERIAL PRIMARY KEY, n INT); CREATE TABLE u (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT);
-        CREATE TABLE d (day DATE PRIMARY KEY DEFAULT current_date, n INT);
-        CREATE TABLE c (id INT PRIMARY KEY, p INT REFERENCES p, u UUID REFERENCES u, d DATE REFERENCES d)",
-    );
-    let proxy = Proxy::start(&site, &KEY);
-    proxy.psql("INSERT INTO p (n) VALUES (0), (9)").ok();
-    proxy.psql("DELETE FROM p WHERE n = 9").ok();
-    let today = proxy.psql("SELECT current_date").ok().trim().to_owned();
-    let two = "INSERT INTO p (n) VALUES (1), (2)";
-    let moved = format!("{two}; UPDATE p SET n = 7 WHERE n = 1; DELETE FROM p WHERE n = 2");
-    for (parents, column, value, has_parent) in [
-        (two, "p", "1", true),
-        (two, "p", "2", false),
-        (two, "p", "4", true),
-        (two, "p", "5", false),
-        (&moved, "p", "3", true),
-        (&moved, "p", "4", false),
-        ("INSERT INTO u (n) VALUES (1)", "u", "00000000-0000-4000-8000-000000000000", false),
-        ("INSERT INTO d (n) VALUES (1)", "d", &today, true),
-        ("INSERT INTO d (n) VALUES (1)", "d", "1999-01-01", false),
-    ] {
-        let child = format!("INSERT INTO c (id, {column}) VALUES (1, '{value}')");
-        let said = proxy.psql(&format!("BEGIN; {parents}; {child}; SELECT 'shown', {column} FROM c; ROLLBACK"));
-        assert_eq!(said.out.contains("shown"), has_parent, "{parents}; {child}: {}", said.err);
-        assert_eq!(said.err.contains("_fkey"), !has_parent, "{parents}; {child}: {}", said.err);
-    }
-    // The command counts no rows, so it also takes an UPDATE whose rows depend on those ids.
-    for (id, has_parent) in [(3, true), (5, false)] {
-        let writes = format!("{two}; UPDATE p SET n = 7 WHERE id = 1; INSERT INTO c (id, p) VALUES (1, {id})");
-        let ran = site.sql_with(&KEY, &format!("BEGIN; {writes}; SELECT 'shown' AS s FROM c; ROLLBACK"));
-        assert_eq!(ran.stdout.contains("shown"), has_parent, "{}", ran.stderr);
-    }
-}
-
-#[test]
 fn returning_may_fall_back_on_a_generated_time_and_take_its_age() {
     let schema = "CREATE TABLE t (id INT PRIMARY KEY, n INT, due TIMESTAMPTZ, at TIMESTAMPTZ DEFAULT now())";
     let write = "INSERT INTO t (id) VALUES (2) RETURNING coalesce(due, at + interval '30 days') > at, age(at, at)";

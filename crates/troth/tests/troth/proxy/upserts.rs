@@ -51,3 +51,34 @@ fn an_upsert_in_a_transaction_adds_to_a_row_that_has_changed_unless_its_reads_ar
         assert_eq!(site.sql_with(&["--strict"], "SELECT n FROM t").expect("verified")["rows"], json!([[n]]));
     }
 }
+
+#[test]
+fn clients_that_return_their_ids_and_upsert_one_row_never_abort() {
+    let site = site_on(
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT, best INT);
+         CREATE TABLE notes (id SERIAL PRIMARY KEY, token UUID UNIQUE DEFAULT gen_random_uuid(), at TIMESTAMPTZ DEFAULT now())",
+    );
+    let proxies = [(); 2].map(|()| Proxy::start(&site, &KEY));
+    let transaction = |n: usize| {
+        format!(
+            "BEGIN; INSERT INTO notes DEFAULT VALUES RETURNING 'note', id, token, at;
+             INSERT INTO t VALUES (1, 1, {n}) ON CONFLICT (id) DO UPDATE SET n = coalesce(t.n, 0) + 1, best = greatest(t.best, {n});
+             COMMIT;"
+        )
+    };
+    let notes = |shown: &str| Vec::from_iter(shown.lines().filter(|line| line.starts_with("note|")).map(String::from));
+    let mut returned = std::thread::scope(|scope| {
+        let start = |n| {
+            scope.spawn({
+                let (proxy, script) = (&proxies[n % 2], transaction(n).repeat(5));
+                move || notes(proxy.psql(&script).ok())
+            })
+        };
+        Vec::from_iter((0..32).map(start)).into_iter().flat_map(|client| client.join().unwrap()).collect::<Vec<_>>()
+    });
+    let mut stored = notes(proxies[0].psql("SELECT 'note', * FROM notes").ok());
+    [&mut returned, &mut stored].into_iter().for_each(|rows| rows.sort());
+    assert_eq!((returned.len(), &returned), (160, &stored));
+    assert_eq!(proxies[0].psql("SELECT * FROM t").ok(), "1|160|31\n");
+    println!("{}", proxies[0].psql("SELECT count(*), max(last_id) FROM troth_id_ranges").ok());
+}

@@ -307,19 +307,24 @@ def upserts() -> None:
         insert = "INSERT INTO notes (words) VALUES (%s) RETURNING id"
         with connection.transaction(force_rollback=True):
             connection.execute(insert, ["undone"])
-            fails("0A000", connection.execute, stamp)
+            same(connection.execute(stamp).fetchall(), connection.execute("SELECT id, at FROM notes").fetchall())
+            fails("0A000", connection.execute, f"{stamp}, _since")
         cursor = connection.execute(insert, ["b"], binary=True)
-        same((cursor.fetchall(), cursor.statusmessage), ([(2,)], "INSERT 0 1"))
+        # As in PostgreSQL, the row that was undone has used up an id.
+        same((cursor.fetchall(), cursor.statusmessage), ([(3,)], "INSERT 0 1"))
     cursor = connection.execute("DELETE FROM notes WHERE id > 1 RETURNING id, words")
-    same((cursor.fetchall(), cursor.statusmessage), ([(2, "b")], "DELETE 1"))
+    same((cursor.fetchall(), cursor.statusmessage), ([(3, "b")], "DELETE 1"))
     fails("22012", connection.execute, "DELETE FROM notes RETURNING 1 / (n - 9)")
     fails("42P11", connection.execute, "DECLARE c CURSOR WITH HOLD FOR DELETE FROM notes RETURNING id")
     same(connection.execute("SELECT n FROM notes").fetchall(), [(9,)])
     arrays = """UNNEST(('{"it''s",a,NULL}')::text[], ('{1,1}'::int2[])::integer[])"""
     bulk = f"INSERT INTO notes (words, shelf) SELECT * FROM {arrays} ON CONFLICT DO NOTHING RETURNING id, words, shelf"
     with connection.transaction():
-        same(connection.execute(bulk).fetchall(), [(3, "it's", 1), (4, None, None)])
-    same(connection.execute("""SELECT id FROM notes WHERE words > 'b' COLLATE "C" """).fetchall(), [(3,)])
+        rows = connection.execute(bulk).fetchall()
+        # Spare ids may have been dropped, and the row that conflicts uses one up.
+        first = rows[0][0]
+        same((first > 3, rows), (True, [(first, "it's", 1), (first + 2, None, None)]))
+    same(connection.execute("""SELECT id FROM notes WHERE words > 'b' COLLATE "C" """).fetchall(), [(first,)])
     connection.execute("BEGIN READ ONLY")
     fails("25006", connection.execute, "DELETE FROM notes RETURNING id")
 
