@@ -134,6 +134,8 @@ pub enum Invalid {
     Spoiled,
     #[error("this transaction is not ended in SQL; call `commit`, or drop it")]
     NotAStatement,
+    #[error("BATCH commits many transactions, so it runs only outside BEGIN, in `troth sql` or through the proxy")]
+    Batches,
     #[error(
         "RETURNING cannot show `{0}` before the commit, when validators fill it in; \
          run the write by itself, outside any transaction, or do not return that column"

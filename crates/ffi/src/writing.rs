@@ -51,6 +51,7 @@ impl Phone {
             match self.action(&sql, parameters).await? {
                 Action::Commit(intent) => self.signed(&key, intent).await,
                 Action::Write(plan) => self.signed(&key, self.core.resolve(&plan).await?).await,
+                Action::Batches(_) => Err(invalid(troth_client::Invalid::Batches)),
                 _ => Err(invalid("this is not a write; use `query`, or `begin` a transaction")),
             }
         })

@@ -80,6 +80,11 @@ impl<'a> Ledger<'a> {
         memory::interrupt_by(self.is_cancelled.subscribe(), self.deadline);
     }
 
+    /// Lets a timeout or a cancellation stop a statement again, although a part of it has committed.
+    pub fn begin_next_batch(&mut self) {
+        self.has_committed = false;
+    }
+
     /// It is too late once something has committed, since an error would say that it had not.
     pub fn check_cancelled(&self) -> Checked<()> {
         if *self.is_cancelled.borrow() && self.settled.is_empty() { Err(Problem::cancelled()) } else { Ok(()) }

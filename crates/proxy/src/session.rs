@@ -1,5 +1,6 @@
 //! What one client has open, and what each of its statements does.
 
+mod batches;
 mod copying;
 mod planned_write;
 mod preparing;
@@ -310,6 +311,7 @@ impl<'a> Session<'a> {
         let verb = match command {
             Command::Write(statements) => return self.write(statements, is_last).map(Progress::Done),
             Command::PlannedWrite(plan) => return self.planned_write(plan, is_last),
+            Command::Batches(batches) => return self.write_in_batches(*batches, is_last),
             Command::Select(_) => "SELECT",
             Command::Explain(_) => "EXPLAIN",
             Command::Begin { .. } | Command::Commit | Command::Rollback | Command::Savepoint(..) => {
@@ -336,13 +338,8 @@ impl<'a> Session<'a> {
             Some(Statement::Guard(_)) | None => "ASSERT",
         };
         self.check_may_write(verb)?;
-        // The history would count the rows of a cascade into the same table too.
-        let catalogue = self.ledger.catalogue();
-        let cascades_home = |write: &Statement| {
-            catalogue.cascades_of(write).into_iter().any(|table| Some(table) == write.written_table())
-        };
-        let count = if is_last && !self.transaction.has_written() && !statements.iter().any(cascades_home) {
-            self.end().commit_alone(&mut self.ledger, statements)?
+        let count = if is_last && !self.transaction.has_written() {
+            self.write_and_commit(statements)?
         } else {
             let count = self.transaction.write(&mut self.ledger, statements, self.settings.is_repeatable())?;
             self.ledger.warrant = UNSENT.into();
@@ -353,6 +350,21 @@ impl<'a> Session<'a> {
             "UPDATE" | "DELETE" => format!("{verb} {count}"),
             _ => verb.into(),
         })
+    }
+
+    /// Commits a transaction's only write, and returns how many rows it wrote.
+    fn write_and_commit(&mut self, statements: Vec<Statement>) -> Checked<u64> {
+        let (catalogue, is_repeatable) = (self.ledger.catalogue(), self.settings.is_repeatable());
+        let mut transaction = self.end();
+        // The history would count the rows of a cascade into the same table too.
+        let cascades_home = |write: &Statement| {
+            catalogue.cascades_of(write).into_iter().any(|table| Some(table) == write.written_table())
+        };
+        if !statements.iter().any(cascades_home) {
+            return transaction.commit_alone(&mut self.ledger, statements);
+        }
+        let count = transaction.write(&mut self.ledger, statements, is_repeatable)?;
+        transaction.commit(&mut self.ledger).map(|()| count)
     }
 
     fn show_warrant(&mut self) {

@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod arithmetic;
+mod batches;
 mod call;
 mod cast;
 mod chars;
@@ -96,6 +97,7 @@ fn other_than_query<'a>(
     Ok(match statement {
         Statement::Select(_) | Statement::Explain(_) => unreachable!("a query is bound by the caller"),
         Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => binder.write(statement, catalogue)?,
+        Statement::Batch(batch) => binder.batches(batch, catalogue)?,
         Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
         Statement::Grant { .. } | Statement::AlterKey { .. } | Statement::Revoke { .. } | Statement::Replace { .. }
             if binder.unbound.is_some() =>

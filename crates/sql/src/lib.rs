@@ -10,6 +10,7 @@
 //!
 //! A [`Schema`] reads schema files into a catalogue, and a [`Splitter`] cuts a stream of text into statements.
 
+mod batches;
 mod bind;
 mod builtin;
 mod callee;
@@ -43,6 +44,7 @@ use std::sync::Arc;
 
 use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
+pub use batches::Batches;
 pub use bind::constants::{Arguments, Constants};
 pub use bind::{meets_unknown_labels, with_backslashes};
 pub use builtin::convert::{float_text, postgres_text};
@@ -87,6 +89,8 @@ pub enum Command {
     Write(Vec<Statement>),
     /// A write with `ON CONFLICT` or `RETURNING`.
     PlannedWrite(Arc<WritePlan>),
+    /// A write that takes many transactions.
+    Batches(Box<Batches>),
     Begin {
         is_read_only: bool,
     },

@@ -64,6 +64,10 @@ impl Sql {
                 WritePlan::set_provenance(plan, provenance, *now);
                 reads_labels_as_text
             }
+            Command::Batches(batches) => {
+                batches.sql = Some(self.clone());
+                true
+            }
             _ => reads_labels_as_text || is_proposal(text),
         };
         Planned { command: Ok(command), needs_newest_catalogue }

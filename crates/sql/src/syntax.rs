@@ -21,6 +21,7 @@ pub enum Statement {
     Insert(Insert),
     Update(Update),
     Delete(Delete),
+    Batch(Box<Batch>),
     Assert(Expr),
     Grant { key: Expr, name: Expr, proof: Expr, scope: Option<Box<Scope>> },
     AlterKey { key: Expr, scope: Box<Scope> },
@@ -246,6 +247,17 @@ pub struct Update {
     pub target: Target,
     pub set: Vec<(Name, Assigned)>,
     pub returning: Vec<Item>,
+}
+
+/// `BATCH [size] [AFTER (key)]` and an UPDATE or a DELETE. Its parts are known by their places in the text.
+#[derive(Debug)]
+pub struct Batch {
+    pub size: Option<u64>,
+    pub after: Option<Span>,
+    pub write: Statement,
+    /// The write up to its WHERE.
+    pub head: Span,
+    pub filter: Option<Span>,
 }
 
 /// The rows that an UPDATE or a DELETE replaces.

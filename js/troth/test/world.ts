@@ -9,6 +9,7 @@ const SCHEMA = `
   CREATE TABLE things (id BIGINT PRIMARY KEY, n BIGINT, at TIMESTAMPTZ, yes BOOLEAN, words TEXT, raw BYTEA);
   CREATE TABLE invoices (id UUID PRIMARY KEY, amount NUMERIC(14, 2), due DATE, code CHAR(3), at TIMESTAMPTZ);
   CREATE TABLE jars (id BIGINT PRIMARY KEY, coins BIGINT NOT NULL CHECK (coins >= 0));
+  CREATE TABLE notes (id SERIAL PRIMARY KEY, token UUID UNIQUE DEFAULT gen_random_uuid(), at TIMESTAMPTZ DEFAULT now());
   CREATE TABLE lines (id BIGINT PRIMARY KEY, words TEXT NOT NULL);`;
 const LIARS = ["0=omitting", "1=altering", "2=endless", "3=silent"];
 /** More than one reply holds. */

@@ -1,5 +1,7 @@
 //! Runs one statement after another on a phone.
 
+mod batches;
+
 use super::{progress::Meter, script::Script};
 use crate::{
     show::{self, Format, Report, Sheet, Style},
@@ -139,6 +141,7 @@ impl Runner {
             Ok(Action::Read(reading)) => self.read(sql, *reading),
             Ok(Action::Commit(intent)) => Ok(self.commit(intent)),
             Ok(Action::Write(plan)) => Ok(self.write(plan)),
+            Ok(Action::Batches(batches)) => Ok(self.write_in_batches(*batches)),
             Err(Invalid::Sql(error)) => Ok(Report::bad_sql(sql, &error)),
             Err(invalid) => Ok(Report::invalid(invalid)),
         }

@@ -109,6 +109,7 @@ impl TransactionBuilder {
                 Some(reading.in_transaction(self.height, &self.intent.statements, catalogue)?.as_old_as(self.date))
             }
             Command::Savepoint(action, name) => self.savepoint(action, name, catalogue)?,
+            Command::Batches(_) => return Err(Invalid::Batches),
             Command::Begin { .. } => return Err(Invalid::Nested),
             Command::Commit | Command::Rollback => return Err(Invalid::NotAStatement),
         };

@@ -6,7 +6,7 @@
 use crate::{Invalid, PagedQuery, TransactionBody, TransactionBuilder, Warrant};
 use std::sync::Arc;
 use troth_model::{Catalogue, Datum, Height};
-use troth_sql::{Boundary, Command, Sql, WritePlan, Writer};
+use troth_sql::{Batches, Boundary, Command, Sql, WritePlan, Writer};
 
 /// A sequence of statements from one user.
 #[derive(Debug, Default)]
@@ -29,6 +29,7 @@ pub enum Action {
     /// A write outside any transaction. Commit what [`crate::LightClientOn::resolve`] makes of it, and then read its rows
     /// with [`PagedQuery::returned_by`].
     Write(Arc<WritePlan>),
+    Batches(Box<Batches>),
 }
 
 impl Session {
@@ -92,6 +93,7 @@ impl Session {
             (Command::Explain(plan), None) => read(PagedQuery::explaining(plan, catalogue)),
             (Command::Write(statements), None) => Action::Commit(statements.into()),
             (Command::PlannedWrite(plan), None) => Action::Write(plan),
+            (Command::Batches(batches), None) => Action::Batches(batches),
         })
     }
 

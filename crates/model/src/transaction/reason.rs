@@ -43,7 +43,7 @@ pub enum Reason {
     FutureRead { height: Height } = 2,
     #[error(
         "the transaction does too much work: the limit is {limit} units; split it into transactions that each change \
-         fewer rows, or choose its rows by the leading columns of an index"
+         fewer rows, or choose its rows by the leading columns of an index; BATCH before an UPDATE or a DELETE splits it"
     )]
     TooMuchWork { limit: u64 } = 3,
 

@@ -34,7 +34,7 @@ impl Session<'_> {
     }
 
     /// Commits first, and then reads the rows to return from the table's history.
-    fn write_alone(&mut self, plan: &Arc<WritePlan>) -> Checked<(Rows, u64)> {
+    pub(super) fn write_alone(&mut self, plan: &Arc<WritePlan>) -> Checked<(Rows, u64)> {
         let (version, count) = self.commit_for_effect(plan)?;
         let version = match version {
             Some(version) if !plan.headings.is_empty() => version,

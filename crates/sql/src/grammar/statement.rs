@@ -8,7 +8,7 @@ use super::from::checked_alias;
 use super::governance::{governance, revoked_vote};
 use super::query::query;
 use super::scope::{alter_key, scope};
-use super::write::write;
+use super::write::{batch, write};
 use super::{Input, Parsed, eat, list, name, need, symbol};
 use crate::SavepointAction;
 use crate::syntax::Statement;
@@ -23,7 +23,7 @@ fn other_than_select(input: &mut Input) -> Parsed<Statement> {
     let noise = || opt(alt(("transaction", "work")));
     alt((
         preceded("explain", need(query, "SELECT")).map(Box::new).map(Statement::Explain),
-        write,
+        alt((write, batch)),
         alt((
             preceded("assert", value).map(Statement::Assert),
             grant,

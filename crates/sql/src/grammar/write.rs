@@ -3,18 +3,20 @@
 use std::sync::Arc;
 
 use winnow::Parser;
-use winnow::combinator::{alt, opt, preceded};
+use winnow::combinator::{alt, opt, peek, preceded};
+use winnow::token::any;
 
 use super::expression::value;
 use super::query::{CONTINUATIONS, common_tables, filter, is_at_subquery, item, query, subquery};
+use super::token::Token;
 use super::{
     Input, Parsed, Stop, bracketed, column_name, column_names, eat, from, is_at, list, name, need, next, since, symbol,
     table_name,
 };
 use crate::error::Span;
 use crate::syntax::{
-    Assigned, CommonTable, ConflictTarget, Delete, Insert, Item, Join, JoinKind, Name, On, OnConflict, Origin, Select,
-    Source, Statement, Target, Update,
+    Assigned, Batch, CommonTable, ConflictTarget, Delete, Insert, Item, Join, JoinKind, Name, On, OnConflict, Origin,
+    Select, Source, Statement, Target, Update,
 };
 
 pub fn write(input: &mut Input) -> Parsed<Statement> {
@@ -34,6 +36,26 @@ pub fn write(input: &mut Input) -> Parsed<Statement> {
     } else {
         Err(Stop::Miss)
     }
+}
+
+pub fn batch(input: &mut Input) -> Parsed<Statement> {
+    let size = preceded("batch", opt(any.verify_map(|token: &Token| token.text.parse().ok().filter(|size| *size > 0))));
+    let after = preceded("after", |input: &mut Input| {
+        let start = next(input).span;
+        need(bracketed(list(value)), "a primary key, in brackets").parse_next(input).map(|_| since(start, input))
+    });
+    let (size, after) = (size, opt(after)).parse_next(input)?;
+    let (start, tokens) = (next(input).span, input.input);
+    let write = need(preceded(peek(alt(("update", "delete"))), write), "UPDATE or DELETE").parse_next(input)?;
+    let whole = since(start, input);
+    let mut depth = 0;
+    let place = tokens.iter().take_while(|token| token.span.end <= whole.end).position(|token| {
+        depth += i32::from(*token == "(") - i32::from(*token == ")");
+        depth == 0 && *token == "where"
+    });
+    let head = Span { end: place.map_or(whole.end, |place| tokens[place - 1].span.end), ..whole };
+    let filter = place.map(|place| Span { start: tokens[place + 1].span.start, ..whole });
+    Ok(Statement::Batch(Batch { size, after, write, head, filter }.into()))
 }
 
 fn insert(input: &mut Input, with: Vec<CommonTable>) -> Parsed<Insert> {

@@ -23,6 +23,7 @@ impl TestChain {
             Action::Nothing => return Ok(Ran::Nothing),
             Action::Commit(intent) => return Ok(Ran::Commit(intent)),
             Action::Read(reading) => *reading,
+            Action::Batches(_) => return Err(Invalid::Batches),
             Action::Write(plan) => {
                 let mut builder = TransactionBuilder::default();
                 builder.skip_checks();

@@ -1,6 +1,7 @@
 //! `troth proxy`, with the real psql and psycopg. `./check` installs both.
 
 mod against_postgres;
+mod batches;
 mod by_hand;
 mod copy;
 mod dump;

@@ -1,0 +1,49 @@
+//! `BATCH`. The outcome that is printed is that of the last transaction.
+
+use super::{Report, Runner, show};
+use troth_model::{Ending, Reason};
+use troth_sql::{Batches, Command};
+
+/// So many aborts in a row stop it.
+const ABORTS_MAX: u32 = 20;
+
+impl Runner {
+    pub(super) fn write_in_batches(&mut self, mut batches: Batches) -> Report {
+        let mut aborts = 0;
+        loop {
+            let report = self.write_batch(&mut batches);
+            let Report::Included { receipt, .. } = &report else {
+                show::note(&format!("It has stopped; {}.", batches.advice(matches!(report, Report::Unknown { .. }))));
+                return report;
+            };
+            aborts = if let Ending::Aborted(_) = receipt.ending { aborts + 1 } else { 0 };
+            let goes_on = match receipt.ending {
+                Ending::Committed if !batches.advance() => return report,
+                Ending::Committed => true,
+                Ending::Aborted(_) => aborts < ABORTS_MAX,
+                Ending::Rejected(Reason::TooMuchWork { .. }) => batches.halve(),
+                Ending::Rejected(_) => false,
+            };
+            if !goes_on {
+                show::note(&format!("It has stopped; {}.", batches.advice(false)));
+                return report;
+            }
+            self.light_client.forget(receipt.id);
+        }
+    }
+
+    fn write_batch(&mut self, batches: &mut Batches) -> Report {
+        let found = match batches.read_of_end(&self.catalogue()).map(|plan| self.wait(self.light_client.select(plan))) {
+            Ok(Some(Ok(found))) => found,
+            Ok(Some(Err(error))) => return error.into(),
+            Ok(None) => return Report::Cancelled,
+            Err(error) => return Report::invalid(error),
+        };
+        match batches.write(&found.rows, &self.catalogue()) {
+            Ok(Command::Write(statements)) => self.commit(statements.into()),
+            Ok(Command::PlannedWrite(plan)) => self.write(plan),
+            Ok(_) => unreachable!("it is an UPDATE or a DELETE"),
+            Err(error) => Report::invalid(error),
+        }
+    }
+}

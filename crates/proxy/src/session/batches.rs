@@ -1,0 +1,44 @@
+//! `BATCH`. Each of its writes commits by itself, so an error says where to go on.
+
+use super::{Progress, Session};
+use crate::problem::{Checked, Problem};
+use troth_client::Invalid;
+use troth_sql::{Batches, Command};
+
+impl Session<'_> {
+    pub(super) fn write_in_batches(&mut self, mut batches: Batches, is_last: bool) -> Checked<Progress> {
+        self.check_may_write(batches.verb)?;
+        if !is_last || self.transaction.has_written() || self.transaction.has_read() {
+            return Err(Problem::new("25001", Invalid::Batches.to_string()));
+        }
+        let mut count = 0;
+        loop {
+            match self.write_batch(&mut batches) {
+                Ok(written) => {
+                    count += written;
+                    if !batches.advance() {
+                        return Ok(Progress::Done(format!("{} {count}", batches.verb)));
+                    }
+                }
+                // The transaction was too large, or too much work.
+                Err(problem) if problem.code == "54000" && batches.halve() => drop(self.end()),
+                Err(problem) => {
+                    let advice = batches.advice(problem.code == "08007");
+                    return Err(problem.hint(format!("{count} rows have been written; {advice}")));
+                }
+            }
+            self.ledger.begin_next_batch();
+        }
+    }
+
+    fn write_batch(&mut self, batches: &mut Batches) -> Checked<u64> {
+        let catalogue = self.ledger.catalogue();
+        let invalid = |error| Problem::from(Invalid::Sql(error));
+        let found = self.ledger.select(batches.read_of_end(&catalogue).map_err(invalid)?)?;
+        match batches.write(&found.rows, &catalogue).map_err(invalid)? {
+            Command::Write(statements) => self.write_and_commit(statements),
+            Command::PlannedWrite(plan) => self.write_alone(&plan).map(|(_, count)| count),
+            _ => unreachable!("it is an UPDATE or a DELETE"),
+        }
+    }
+}

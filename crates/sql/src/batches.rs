@@ -1,0 +1,99 @@
+//! An UPDATE or a DELETE that is too large for one transaction, as one write for each range of the primary key.
+//!
+//! Each range begins where the last ended, so no row is written twice, even if it still meets the condition.
+
+use std::sync::Arc;
+
+use troth_model::{Catalogue, Datum};
+
+use crate::error::Span;
+use crate::{Command, Plan, Sql, SqlError};
+
+/// Ask [`Self::read_of_end`], commit [`Self::write`], and call [`Self::advance`], until that returns false.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batches {
+    /// `UPDATE` or `DELETE`.
+    pub verb: &'static str,
+    /// The spans are in its text. Only [`Sql::plan`] gives it.
+    pub(crate) sql: Option<Arc<Sql>>,
+    pub(crate) head: Span,
+    pub(crate) filter: Option<Span>,
+    pub(crate) from: String,
+    /// The columns of the primary key, with commas between them.
+    pub(crate) key: String,
+    pub(crate) size: u64,
+    /// The key that follows `AFTER`.
+    pub(crate) start: Option<Span>,
+    /// The last key of the last range that has committed, as SQL.
+    pub(crate) done: Option<String>,
+    /// That of the present range, unless it is the last.
+    pub(crate) end: Option<String>,
+}
+
+impl Batches {
+    /// The query for the last key of the next range.
+    pub fn read_of_end(&self, catalogue: &Catalogue) -> Result<Plan, SqlError> {
+        let Self { key, from, size, .. } = self;
+        let text =
+            format!("SELECT {key} FROM {from} WHERE {} ORDER BY {key} LIMIT 1 OFFSET {}", self.remaining(), size - 1);
+        let Command::Select(plan) = self.plan(text, catalogue)? else { unreachable!("it is a query") };
+        Ok(plan)
+    }
+
+    /// The write of the next range, given the rows of [`Self::read_of_end`].
+    pub fn write(&mut self, found: &[Vec<Datum>], catalogue: &Catalogue) -> Result<Command, SqlError> {
+        let literal = |part: &Datum| format!("'{}'", part.to_string().replace('\'', "''"));
+        self.end = found.first().map(|key| format!("({})", Vec::from_iter(key.iter().map(literal)).join(", ")));
+        let bound = self.end.as_ref().map_or(String::new(), |end| format!(" AND ({}) <= {end}", self.key));
+        self.plan(format!("{} WHERE {}{bound}", self.text(self.head), self.remaining()), catalogue)
+    }
+
+    /// Call it once the write has committed. Returns whether another range follows.
+    pub fn advance(&mut self) -> bool {
+        self.end.take().map(|end| self.done = Some(end)).is_some()
+    }
+
+    /// Call it if the write was too large. Returns whether a smaller one can be tried.
+    pub fn halve(&mut self) -> bool {
+        let is_possible = self.size > 1;
+        self.size = self.size.div_ceil(2);
+        is_possible
+    }
+
+    /// How to go on from where it has stopped. If the last write `may_have_committed`, that depends on its outcome.
+    pub fn advice(&self, may_have_committed: bool) -> String {
+        let words = |after: Option<&str>| {
+            format!("BATCH {}{}", self.size, after.map_or(String::new(), |key| format!(" AFTER {key}")))
+        };
+        let advice = format!("to go on, put `{}` before the same write", words(self.after()));
+        match &self.end {
+            _ if !may_have_committed => advice,
+            Some(end) => format!("{advice}, or `{}` if the last transaction has committed", words(Some(end))),
+            None => format!("{advice}, unless the last transaction has committed"),
+        }
+    }
+
+    fn after(&self) -> Option<&str> {
+        self.done.as_deref().or(self.start.map(|span| self.text(span)))
+    }
+
+    /// The condition on the rows that are left.
+    fn remaining(&self) -> String {
+        let filter = self.filter.map_or("true", |span| self.text(span));
+        self.after().map_or(format!("({filter})"), |after| format!("({filter}) AND ({}) > {after}", self.key))
+    }
+
+    fn text(&self, span: Span) -> &str {
+        &self.sql().text[span.start..span.end]
+    }
+
+    fn plan(&self, text: String, catalogue: &Catalogue) -> Result<Command, SqlError> {
+        let Sql { parameters, kinds, zone, now, .. } = self.sql();
+        let sql = Sql { text, parameters: parameters.clone(), kinds: kinds.clone(), zone: *zone, now: *now };
+        Arc::new(sql).plan(catalogue).command
+    }
+
+    fn sql(&self) -> &Sql {
+        self.sql.as_ref().expect("batches are run only from `Sql::plan`")
+    }
+}

@@ -1,0 +1,33 @@
+//! `BATCH`, through the proxy and in `troth sql`.
+
+use super::{KEY, Proxy, site_on};
+
+#[test]
+fn a_write_that_is_too_large_goes_in_batches_and_resumes_where_it_stopped() {
+    let site =
+        site_on("CREATE TABLE t (a TEXT, b INT, n INT CHECK (n < 100), PRIMARY KEY (a, b)); CREATE INDEX ON t (n)");
+    let proxy = Proxy::start(&site, &KEY);
+    for a in ["it''s", "k", "l", "m"] {
+        proxy.psql(&format!("INSERT INTO t SELECT '{a}', b, 0 FROM generate_series(1, 3000) b")).ok();
+    }
+    let counts = || proxy.psql("SELECT n, count(*) FROM t GROUP BY 1 ORDER BY 1").ok().to_owned();
+    let add = "UPDATE t x SET n = x.n + 1 WHERE b > 0 OR n < 0 -- all";
+    assert!(proxy.psql(add).err.contains("BATCH"));
+    assert!(proxy.psql(&format!("BEGIN; BATCH {add}")).err.contains("25001"));
+    assert_eq!(proxy.psql(&format!("BATCH 12000 {add}")).ok(), "UPDATE 12000\n");
+    assert_eq!(counts(), "1|12000\n");
+
+    proxy.psql("UPDATE t SET n = 99 WHERE a = 'k' AND b = 1").ok();
+    let stopped = proxy.psql(&format!("BATCH {add}")).err;
+    assert!(stopped.contains("3000 rows have been written"), "{stopped}");
+    proxy.psql("UPDATE t SET n = 1 WHERE n = 99").ok();
+    let words = stopped.split('`').find(|part| part.starts_with("BATCH")).unwrap();
+    assert_eq!(proxy.psql(&format!("{words} {add}")).ok(), "UPDATE 9000\n");
+    assert_eq!(counts(), "2|12000\n");
+
+    site.sql("BATCH DELETE FROM t WHERE upper(a) <> 'M';").expect("committed");
+    assert_eq!(
+        site.sql_with(&["--strict"], "SELECT count(*) FROM t").expect("verified")["rows"],
+        serde_json::json!([[3000]])
+    );
+}
