@@ -46,3 +46,16 @@ That keeps them out of scans, summaries and catalogues, and lets older rules ref
 ## Tests
 
 `answers: reserved` has the races and the refusals. `clients_that_return_their_ids_and_upsert_one_row_never_abort` runs 32 connections through two proxies with one key, and all 160 transactions commit.
+
+## An independent review
+
+**A price did not protect narrow ids.** A member that no rule let write a row of a table reserved 28,959 of its `SMALLSERIAL` ids, with an ordinary client. All of them would cost 1 MB of quota, and nothing gives them back.
+Now only the lower half of a column can be reserved, and past it a transaction goes on as under rules 3. A higher price would only have delayed the end, and a cap above the greatest id that is held rises with each honest insert.
+A member can thus still make others' transactions abort each other, in a `SMALLSERIAL` at once and in a `SERIAL` for 34 GB of quota, but only real rows can stop their inserts.
+
+**Two smaller faults.** A lone `INSERT` whose query read no table told the proxy's client of 0 rows. `troth dump` restarted an identity below ids that programs had been given.
+
+**What held.** 24 connections of two members ran 1,600 transactions, while three of four validators were paused in turn and the fourth was killed. Each returned an id, a UUID and a time, inserted a child, and upserted one row, and a third were then deleted with their children.
+None aborted, all returned values were the stored ones, and the counter was exact. Twelve kinds of computed write each aborted when another changed what they had read.
+Of 66 writes compared with PostgreSQL, one gave [a wrong result](2027-01-10-foreign-keys-actions.md). Six more differed by a refusal, or because Troth checks keys at the end of a statement.
+No prefix of six `UPDATE`s and `DELETE`s took a cut-off keyword for an alias. `INSERT ... SELECT ... FROM t WHE;` does, as in PostgreSQL, since `FROM widgets w` is ordinary there.

@@ -16,3 +16,8 @@ summary: BATCH splits a large UPDATE or DELETE by ranges of the primary key, on 
 
 Each batch asks for the key of its last row, and adds that range to the `WHERE`. So a write that validators can evaluate still reads nothing and never aborts.
 The batches are made as text and planned again, which lets them follow a change of the schema. Only this option was built.
+
+## An independent review
+
+The proxy could end a half-done `BATCH` with an error of class 40, after which programs run the statement again. It now retries an aborted batch, as `troth sql` does, and reports 55000 if rows have been written. This was found by reading, and no test provokes it.
+A key of nine types agreed with PostgreSQL. Eleven passes over 400 rows, under load and while validators were paused and killed, added exactly 11 to each. After a timeout, the error named the right row.

@@ -23,3 +23,12 @@ The history cannot tell a statement's rows from those of a cascade into the same
 **What is left.** A transaction is refused a query of a table that its actions may have changed. Showing it needs the client to follow the cascade across tables.
 
 **Tests.** `deferred_and_cascading_foreign_keys_agree_with_postgresql` runs 1,500 random transactions on six tables. `answers: cascades` has the rules of Troth's own.
+
+## An independent review
+
+**An update lost rows.** `UPDATE t SET shelf = 2, n = 7 RETURNING id` became one statement for each row. In a table that refers to itself by `shelf`, the first one's cascade moved the other rows, whose statements then found nothing.
+It is now one statement. If the client must compute a value for each row, such an update is refused.
+
+**A cascade left a key's scope.** A staff key that might only delete funds could delete their gifts too. The scope is now checked where an action finds rows. Checking it beforehand would cost a walk of the catalogue for each statement.
+
+`troth dump`, `pg_constraint` and `table_constraints` lacked the actions. Rules over sums held against a cascade, and a failed job and `DROP CONSTRAINT` each took the actions away with the key.

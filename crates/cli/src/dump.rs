@@ -16,7 +16,7 @@ use std::{
     process::ExitCode,
 };
 use troth_client::{Error, LightClient, Limits, PagedQuery, Unsent};
-use troth_model::{Catalogue, Datum, Height, Table};
+use troth_model::{Catalogue, ColumnId, Datum, Height, Table, system::id_ranges};
 use troth_sql::Command;
 
 #[derive(clap::Args)]
@@ -75,8 +75,7 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
     for export in exports.iter().filter(|_| !args.history) {
         write!(out, "{}", export.keys_and_rules())?;
         for column in export.identities() {
-            let (name, table) = (postgres::names(export.source, &[column]), identifier(&export.source.name));
-            let query = format!("SELECT max({name}) FROM {table} FOR SYSTEM_TIME ALL");
+            let query = query_of_greatest_id(&catalogue, export.source, column);
             let found = light_client.complete(&mut reading(light_client, &query, height).await?).await?;
             if let [Datum::Integer(greatest)] = found.concat()[..] {
                 write!(out, "{}", export.restart_identity(column, greatest + 1))?;
@@ -106,6 +105,21 @@ pub async fn exports<'a>(
         exports.push(Export::new(table, catalogue.tables(), shown, has_history));
     }
     Ok(exports)
+}
+
+/// A reserved id counts, since a program may have been given it for a row that is yet to commit.
+fn query_of_greatest_id(catalogue: &Catalogue, table: &Table, column: ColumnId) -> String {
+    let name = postgres::names(table, &[column]);
+    let held = format!("SELECT max({name}) FROM {} FOR SYSTEM_TIME ALL", identifier(&table.name));
+    match (catalogue.find(id_ranges::NAME), catalogue.find(&table.name)) {
+        (Some(_), Some((table, _))) => format!(
+            "SELECT greatest(({held}), (SELECT max(last_id) FROM {} WHERE table_id = {} AND column_id = {}))",
+            id_ranges::NAME,
+            table.0,
+            column.0
+        ),
+        _ => held,
+    }
 }
 
 fn chosen_tables<'a>(catalogue: &'a Catalogue, names: &[String]) -> Result<Vec<&'a Table>> {

@@ -292,7 +292,7 @@ impl Run<'_> {
         tables.begin(version, rules.transaction_work_max);
         let ran = match refusal.or_else(|| ledger.beyond_scope(transaction)) {
             Some(reason) => Err(Failure::Rejected(reason)),
-            None => statement::run(tables, signer, candidate, transaction)
+            None => statement::run(tables, signer, ledger.scope_of(transaction), candidate, transaction)
                 .map_err(|failure| conflict::abort_if_reads_are_too_old(tables, transaction.reads.as_ref(), failure)),
         };
         let proposal = *ran.as_ref().unwrap_or(&None);

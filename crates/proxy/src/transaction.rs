@@ -229,7 +229,7 @@ impl Transaction {
         } else {
             writes_seen_by(&command, &self.intent.statements)
         };
-        let (seen_count, mut rows_written, mut shows_own_writes) = (seen.len(), 0, false);
+        let (seen_count, mut rows_written, mut shows_own_writes) = (seen.len(), None, false);
         let is_write = matches!(command, Command::Write(_) | Command::PlannedWrite(_));
         let fixes_now = !is_repeatable && matches!(&command, Command::Select(plan) if plan.as_of == Moment::Now);
         // The draft sees only a part of the transaction. See also `write` for what a guard cannot do.
@@ -248,8 +248,7 @@ impl Transaction {
                         self.date = reading.date();
                     }
                     self.now = self.now.or(reading.date().filter(|_| fixes_now));
-                    (rows_written, shows_own_writes) =
-                        (reading.rows_written().unwrap_or(0), reading.shows_own_writes());
+                    (rows_written, shows_own_writes) = (reading.rows_written(), reading.shows_own_writes());
                     draft.finish(reading)
                 })
             }
@@ -264,6 +263,8 @@ impl Transaction {
         // As in PostgreSQL, a write takes the snapshot too.
         let reads = reads.or(height.filter(|_| is_repeatable).map(|height| Reads { height, ranges: Vec::new() }));
         let writes = statements.split_off(seen_count);
+        // An INSERT whose query reads no table becomes a plain one, which its reading does not count.
+        let rows_written = rows_written.unwrap_or_else(|| inserted(&writes));
         Ok(Looked { rows, reads, writes, rows_written, effects, height, shows_own_writes })
     }
 

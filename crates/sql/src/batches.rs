@@ -31,6 +31,9 @@ pub struct Batches {
 }
 
 impl Batches {
+    /// So many aborts in a row stop it.
+    pub const ABORTS_MAX: u32 = 20;
+
     /// The query for the last key of the next range.
     pub fn read_of_end(&self, catalogue: &Catalogue) -> Result<Plan, SqlError> {
         let Self { key, from, size, .. } = self;

@@ -72,7 +72,7 @@ impl<'a> Export<'a> {
         for rule in &table.rules {
             let (own, words) = (identifier(&rule.name), || describe::rule(rule, table, &[]));
             script += &match &rule.kind {
-                RuleKind::References { .. } => continue,
+                RuleKind::References { .. } | RuleKind::Actions(_) => continue,
                 RuleKind::Check(condition) | RuleKind::TextCheck { condition, .. }
                     if !condition.mentions(ColumnId::NOW) =>
                 {
@@ -119,7 +119,8 @@ impl<'a> Export<'a> {
                 script += &attempt(&format!("ALTER TABLE public.{name} ADD UNIQUE ({columns})"));
             }
             let (own, words) = (identifier(&rule.name), describe::rule(rule, &self.table, &tables));
-            script += &attempt(&format!("ALTER TABLE {} ADD CONSTRAINT {own} {words}", self.name()));
+            let actions = self.table.actions_of(rule);
+            script += &attempt(&format!("ALTER TABLE {} ADD CONSTRAINT {own} {words}{actions}", self.name()));
         }
         script
     }

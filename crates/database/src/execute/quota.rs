@@ -15,7 +15,7 @@ use std::{
     sync::Arc,
 };
 use troth_model::{
-    Cell, Governance, Height, Malformed, PublicKey, Quota, Reason, SignedTransaction, Statement, Timestamp,
+    Cell, Governance, Height, KeyScope, Malformed, PublicKey, Quota, Reason, SignedTransaction, Statement, Timestamp,
     Transaction, Version,
     row::{self, Cells},
     system::{headers, quotas},
@@ -224,8 +224,13 @@ impl<'a> Ledger<'a> {
 
     /// Why an admitted transaction is beyond its key's privileges, if it is.
     pub fn beyond_scope(&self, transaction: &Transaction) -> Option<Reason> {
-        let ScopedKey { scope, .. } = self.keys.get(&transaction.signer)?.as_ref()?;
+        let scope = self.scope_of(transaction)?;
         transaction.statements.iter().find_map(|statement| scope.refusal(statement, self.parent.catalogue()))
+    }
+
+    /// The scope of the key that has signed an admitted transaction, if it has one.
+    pub fn scope_of(&self, transaction: &Transaction) -> Option<&KeyScope> {
+        Some(&self.keys.get(&transaction.signer)?.as_ref()?.scope)
     }
 
     /// A staff key's scope if it has one, and its member's quota.

@@ -1,7 +1,7 @@
 //! Foreign keys from the parent's side: their actions, and the checks that must wait.
 //!
-//! An action's writes are the signer's own, so `OWNED BY` and `REVOKE` apply to them. A key is checked at once unless it is
-//! deferred, or actions have yet to run. A check that has waited looks at the tables as they are by then, and fails only if some
+//! An action's writes are the signer's own, so `OWNED BY`, `REVOKE` and its scope apply to them. A key is checked at once unless
+//! it is deferred, or actions have yet to run. A check that has waited looks at the tables as they are by then, and fails only if some
 //! row still refers to a key that no row holds.
 
 use super::{

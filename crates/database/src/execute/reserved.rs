@@ -13,9 +13,11 @@ use troth_model::{
     system::{id_ranges, members},
 };
 
-/// A column of 16 or 32 bits can run out. So each of its ids costs as much to reserve as it would to use in the smallest row.
+/// A column of 16 or 32 bits can run out, so each of its ids takes so much quota to reserve.
 const NARROW_ID_BYTES: u64 = 32;
 
+/// Only the lower half of a column's ids can be reserved. Otherwise a member that can write no row of a table could still use up
+/// its ids. Validators go on numbering rows in the upper half.
 pub fn reserve_ids(tables: &mut Tables, member: i64, of: GeneratedColumn, count: u16) -> Result<(), Failure> {
     let table = tables.table(of.table)?;
     let column = table.columns.get(of.column.index()).filter(|column| column.is_identity() && count > 0);
@@ -26,7 +28,8 @@ pub fn reserve_ids(tables: &mut Tables, member: i64, of: GeneratedColumn, count:
         tables.work.charge(u64::from(count) * tables.parent.rules().work_per_change_min)?;
         tables.stored_bytes += u64::from(count) * NARROW_ID_BYTES;
     }
-    let Some(last) = generate::take_ids(tables, of, count)?.filter(|&last| column.kind.admits(Cell::Int(last))) else {
+    let is_in_lower_half = |last: &i64| last.checked_mul(2).is_some_and(|twice| column.kind.admits(Cell::Int(twice)));
+    let Some(last) = generate::take_ids(tables, of, count)?.filter(is_in_lower_half) else {
         let (table, column) = (Name::new(&table.name), Name::new(&column.name));
         return Err(Failure::Rejected(Reason::UndefinedValue { table, column, why: Undefined::Overflow }));
     };

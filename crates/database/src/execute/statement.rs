@@ -10,8 +10,8 @@ use super::{
 use crate::price::Price;
 use std::sync::Arc;
 use troth_model::{
-    Cell, Column, ColumnId, Condition, Expression, GeneratedColumn, Governance, Hash, Height, Reason, Rules, Scalar,
-    SignedTransaction, Statement, Table, TableId, Timestamp, Transaction, Value,
+    Cell, Column, ColumnId, Condition, Expression, GeneratedColumn, Governance, Hash, Height, KeyScope, Reason, Rules,
+    Scalar, SignedTransaction, Statement, Table, TableId, Timestamp, Transaction, Value,
     reason::Name,
     row::{self, Cells},
 };
@@ -22,6 +22,7 @@ use troth_model::{
 pub fn run(
     tables: &mut Tables,
     signer: Signer,
+    scope: Option<&KeyScope>,
     signed: &SignedTransaction,
     Transaction { reads, statements, .. }: &Transaction,
 ) -> Result<Option<Hash>, Failure> {
@@ -38,6 +39,7 @@ pub fn run(
         own_ids,
         references: References::default(),
         signer,
+        scope,
         signed,
         proposal: None,
         read_height: reads.as_ref().map(|reads| reads.height),
@@ -63,6 +65,8 @@ struct Run<'t, 'a> {
     own_ids: reserved::OwnIds,
     references: References<'a>,
     signer: Signer,
+    /// The statements themselves have been checked against it, but not their cascades.
+    scope: Option<&'t KeyScope>,
     signed: &'t SignedTransaction,
     read_height: Option<Height>,
     proposal: Option<Hash>,
@@ -158,7 +162,7 @@ impl<'a> Run<'_, 'a> {
             if !children.is_empty() {
                 let is_allowed =
                     set.as_ref().map_or_else(|| rules::may_delete(table), |set| rules::may_update(table, set));
-                is_allowed.map_err(Failure::Rejected)?;
+                is_allowed.and_then(|()| self.check_scope(child, set.is_some())).map_err(Failure::Rejected)?;
             }
             sets.extend(children.iter().filter_map(|_| set.as_ref()));
             old.extend(children);
@@ -166,6 +170,15 @@ impl<'a> Run<'_, 'a> {
         self.require_work_to_remove(child, old.len())?;
         let new = old.iter().zip(sets).map(|(bytes, set)| updated(table, since, None, set, bytes));
         self.swap(child, &old, &new.collect::<Result<Vec<_>, _>>()?, true)
+    }
+
+    fn check_scope(&self, table: TableId, is_update: bool) -> Result<(), Reason> {
+        let condition = Condition::TRUE;
+        let write = match is_update {
+            true => Statement::Update { table, set: Vec::new(), condition },
+            false => Statement::Delete { table, condition },
+        };
+        self.scope.and_then(|scope| scope.refusal(&write, &self.tables.schema().catalogue)).map_or(Ok(()), Err)
     }
 
     /// All go out before any comes in, and rules between rows are checked last, so the order of rows does not matter:

@@ -4,7 +4,7 @@ use super::value::Value;
 use crate::types;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::{collections::HashSet, sync::LazyLock};
-use troth_model::{Annotations, Catalogue, Column, ColumnId, RuleKind, Table, Type};
+use troth_model::{Annotations, Catalogue, Column, ColumnId, ReferentialActions, RuleKind, Table, Type};
 use troth_sql::{Command, Heading, Kind, spell};
 
 pub const SCHEMAS: [(i64, &str); 3] = [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema")];
@@ -71,6 +71,7 @@ pub struct Constraint<'a> {
     pub columns: &'a [ColumnId],
     pub index: i64,
     pub parent: Option<((i64, &'a Table), &'a [ColumnId])>,
+    pub actions: ReferentialActions,
     pub definition: String,
 }
 
@@ -203,7 +204,9 @@ impl<'a> Objects<'a> {
                 index.oid
             });
         let oid = self.next_oid();
-        self.constraints.push(Constraint { oid, name, table, kind, columns, index, parent, definition });
+        let rule = table.1.rules.iter().find(|rule| rule.name == name);
+        let actions = rule.map(|rule| table.1.actions_of(rule)).unwrap_or_default();
+        self.constraints.push(Constraint { oid, name, table, kind, columns, index, parent, actions, definition });
     }
 
     /// The comment on a table's column of this number, or with 0 on the table.

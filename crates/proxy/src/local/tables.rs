@@ -10,7 +10,7 @@ use crate::{
     types::{self, Field},
 };
 use std::{rc::Rc, sync::LazyLock};
-use troth_model::{Column, RuleKind, Type};
+use troth_model::{Column, ReferentialAction, ReferentialActions, RuleKind, Type};
 use troth_sql::{host::Relation, spell};
 
 /// The code for a table that is not one of PostgreSQL's own, and so may be the ledger's.
@@ -40,6 +40,16 @@ fn in_postgres(name: &str) -> &'static [&'static str] {
 
 macro_rules! row {
     ($($value:expr),*) => { vec![$(Value::from($value)),*] };
+}
+
+fn action_code(action: ReferentialAction) -> &'static str {
+    match action {
+        ReferentialAction::NoAction => "a",
+        ReferentialAction::Restrict => "r",
+        ReferentialAction::Cascade => "c",
+        ReferentialAction::SetNull => "n",
+        ReferentialAction::SetDefault => "d",
+    }
 }
 
 pub fn names() -> impl Iterator<Item = &'static str> {
@@ -220,17 +230,23 @@ impl Local<'_> {
                 .map(|index| row![&*index.table.1.name, index.name, objects.index_definition(Some(index.oid), None)])
                 .collect(),
             "pg_constraint" => {
-                let described =
-                    constraints.map(|&Constraint { oid, name, table, kind, columns, index, parent, .. }| {
+                let described = constraints.map(
+                    |&Constraint { oid, name, table, kind, columns, index, parent, actions, .. }| {
                         let (parent, referred) =
                             parent.map_or((0, None), |(parent, columns)| (parent.0, Some(numbers(columns))));
-                        row![oid, name, kind, table.0, index, numbers(columns), parent, referred]
-                    });
+                        let ReferentialActions { on_delete, on_update, is_deferred } = actions;
+                        let own = row![oid, name, kind, table.0, index, numbers(columns), parent, referred];
+                        [own, row![is_deferred, is_deferred, action_code(on_update), action_code(on_delete)]].concat()
+                    },
+                );
                 described.collect()
             }
             "table_constraints" => {
                 let kind = |each: &Constraint| each.definition.split(" (").next().map(String::from);
-                constraints.map(|each| [standard(each), row![kind(each)]].concat()).collect()
+                let deferred = |each: &Constraint| if each.actions.is_deferred { "YES" } else { "NO" };
+                constraints
+                    .map(|each| [standard(each), row![kind(each), deferred(each), deferred(each)]].concat())
+                    .collect()
             }
             "key_column_usage" => {
                 let used = constraints

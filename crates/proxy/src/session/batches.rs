@@ -12,17 +12,26 @@ impl Session<'_> {
             return Err(Problem::new("25001", Invalid::Batches.to_string()));
         }
         let mut count = 0;
+        let mut aborts = 0;
         loop {
             match self.write_batch(&mut batches) {
                 Ok(written) => {
-                    count += written;
+                    (count, aborts) = (count + written, 0);
                     if !batches.advance() {
                         return Ok(Progress::Done(format!("{} {count}", batches.verb)));
                     }
                 }
                 // The transaction was too large, or too much work.
                 Err(problem) if problem.code == "54000" && batches.halve() => drop(self.end()),
-                Err(problem) => {
+                Err(problem) if problem.code == "40001" && aborts < Batches::ABORTS_MAX => {
+                    aborts += 1;
+                    drop(self.end());
+                }
+                Err(mut problem) => {
+                    // Programs run a statement again after any error of class 40, which would write the first rows twice.
+                    if count > 0 && problem.code.starts_with("40") {
+                        problem.code = "55000";
+                    }
                     let advice = batches.advice(problem.code == "08007");
                     return Err(problem.hint(format!("{count} rows have been written; {advice}")));
                 }

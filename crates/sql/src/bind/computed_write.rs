@@ -98,6 +98,8 @@ impl<'a> Binder<'a> {
         let mut computed = Vec::new();
         let mut returned = Plan::EMPTY;
         let mut joined = Vec::new();
+        let cascades_home =
+            catalogue.cascades_from(id, Some(assigned.clone()).filter(|_| !set.is_empty())).contains(&id);
         let query = self.blank().query_for_write(&target.rows.with, &target.rows, catalogue, &mut |this| {
             returned = this.returning(returning)?;
             let is_changed = |slot: usize| {
@@ -107,8 +109,7 @@ impl<'a> Binder<'a> {
                 this.take_joined(output, table.columns.len(), &is_changed, &mut joined, target.table.span)?;
             }
             // The history would show the rows of a cascade too, so the rows to return must come from the query.
-            let cascades = catalogue.cascades_from(id, Some(assigned.clone()).filter(|_| !set.is_empty()));
-            if !returning.is_empty() && cascades.contains(&id) {
+            if !returning.is_empty() && cascades_home {
                 joined.push(Formula::NULL);
             }
             let mut outputs = Vec::from_iter((0..table.columns.len()).map(Formula::Slot));
@@ -142,6 +143,11 @@ impl<'a> Binder<'a> {
         let span = target.table.span;
         if query.as_of != Moment::Now {
             return Err(span.unsupported("a write cannot choose its rows AS OF another moment", "query that one first"));
+        }
+        // Each row would get a statement of its own, whose cascade could change the rows of the later ones.
+        if cascades_home && !computed.is_empty() {
+            let problem = "an UPDATE that cascades into its own table can set only what validators compute";
+            return Err(span.unsupported(problem, "query the values first, and give them as constants"));
         }
         let condition = Condition::Or(Vec::new());
         let statement = match set {

@@ -109,6 +109,10 @@ impl WritePlan {
         }
         let statements = match &self.statement {
             _ if replaced.is_empty() => Vec::new(),
+            // One statement changes all its rows before any check or cascade, as PostgreSQL does.
+            Statement::Update { set, .. } if computed.is_empty() => {
+                vec![Statement::Update { table: self.table_id, set: set.clone(), condition: self.with_keys(&keys) }]
+            }
             Statement::Update { .. } => self.updates(&replaced, &written),
             _ => vec![Statement::Delete { table: self.table_id, condition: self.with_keys(&keys) }],
         };

@@ -78,3 +78,19 @@ fn earlier_rules_have_no_actions() {
         assert!(Schema::with_rules(Rules::V3).read(&table).is_err(), "{clause}");
     }
 }
+
+#[test]
+fn an_update_that_cascades_into_its_own_table_changes_all_its_rows_first() {
+    let chain = &mut TestChain::new(
+        "CREATE TABLE t (shelf INT, id INT, up INT, n INT, PRIMARY KEY (shelf, id),
+            FOREIGN KEY (shelf, up) REFERENCES t ON UPDATE CASCADE)",
+    );
+    commit(chain, 0, "INSERT INTO t VALUES (1, 1, NULL, 0), (1, 2, 1, 0)");
+    let sql = "UPDATE t SET shelf = 2, n = 7 RETURNING id";
+    let Ok(Ran::Commit(body)) = chain.run(&mut Session::default(), sql) else { panic!("it was refused") };
+    let signed = chain.sign(&TestChain::key(0), body);
+    chain.commit(&[signed]);
+    expect(chain, "SELECT shelf, id, n FROM t ORDER BY id", "2 1 7; 2 2 7");
+    let computed = chain.run(&mut Session::default(), "UPDATE t SET shelf = 3, n = length(id::text)");
+    assert!(computed.unwrap_err().to_string().contains("cascades into its own table"));
+}

@@ -291,3 +291,14 @@ fn earlier_rules_refuse_the_new_statements_and_nothing_but_a_set_can_call_a_func
     let body = client.close(chain);
     assert_eq!(end(chain, 0, body), Ending::Committed);
 }
+
+#[test]
+fn no_reservations_can_stop_the_inserts_of_others() {
+    let chain = &mut chain(Rules::V4);
+    let stamps = ids_of(chain, "stamps");
+    for count in (0..14).rev().map(|bits| 1 << bits) {
+        while end(chain, 1, vec![reserve(stamps, count)]) == Ending::Committed {}
+    }
+    commit(chain, 0, "INSERT INTO stamps DEFAULT VALUES");
+    expect(chain, "SELECT id FROM stamps", "16384");
+}

@@ -12,6 +12,9 @@ const QUOTA: Quota = Quota { bytes: 10_000_000, bytes_per_day: 1_000_000 };
 fn with_ana(scope: &str) -> TestChain {
     let mut schema = troth_sql::Schema::new();
     schema.read("CREATE TABLE a (id BIGINT PRIMARY KEY, s TEXT); CREATE TABLE b (id BIGINT PRIMARY KEY)").unwrap();
+    schema
+        .read("CREATE TABLE kids (id BIGINT PRIMARY KEY, a BIGINT REFERENCES a ON DELETE CASCADE ON UPDATE SET NULL)")
+        .unwrap();
     let (catalogue, store) =
         (schema.finish().with_quotas_and_governance(), Arc::new(troth_trie::MemoryStore::default()));
     let mut chain =
@@ -188,4 +191,22 @@ fn a_key_without_a_share_of_its_own_leaves_half_of_the_quota_to_the_others() {
         assert_eq!(chain.state().used_quota(MEMBER.into()).unwrap() < 5_500_000, is_shared);
         expect(chain, MEMBER, "INSERT INTO a VALUES (1)", if is_shared { "committed" } else { "over_quota" });
     }
+}
+
+#[test]
+fn neither_a_cascade_nor_an_upsert_writes_beyond_the_scope() {
+    let chain = &mut with_ana("FOR UPDATE, DELETE ON a FOR INSERT ON b");
+    expect(chain, MEMBER, "INSERT INTO a VALUES (1), (2); INSERT INTO kids VALUES (1, 1)", "committed");
+    expect(chain, ANA, "DELETE FROM a WHERE id = 1", "write_out_of_scope");
+    expect(chain, ANA, "UPDATE a SET id = 3 WHERE id = 1", "write_out_of_scope");
+    expect(chain, ANA, "DELETE FROM a WHERE id = 2", "committed");
+    let (table, _) = chain.catalogue().find("b").unwrap();
+    let set = vec![(troth_model::ColumnId(2), troth_model::Expression::Value(2.into()))];
+    let all = troth_model::Condition::TRUE;
+    let upsert = troth_model::Upsert { table, row: vec![1.into()], key: all.clone(), set, filter: all };
+    let signed = chain.sign(&ana(), vec![Statement::Upsert(upsert.into())]);
+    chain.commit(std::slice::from_ref(&signed));
+    assert_eq!(chain.receipt(signed.id()).unwrap().ending.reason().unwrap().code(), "write_out_of_scope");
+    expect(chain, MEMBER, &alter("FOR DELETE ON a, kids"), "committed");
+    expect(chain, ANA, "DELETE FROM a WHERE id = 1", "committed");
 }

@@ -46,7 +46,7 @@ export class Comparison {
 
   constructor(
     private readonly cluster: Cluster,
-    private readonly postgres: pg.Client,
+    readonly postgres: pg.Client,
     readonly workload: Workload,
     private readonly frontEnds: string[],
   ) {}

@@ -4,9 +4,6 @@ use super::{Report, Runner, show};
 use troth_model::{Ending, Reason};
 use troth_sql::{Batches, Command};
 
-/// So many aborts in a row stop it.
-const ABORTS_MAX: u32 = 20;
-
 impl Runner {
     pub(super) fn write_in_batches(&mut self, mut batches: Batches) -> Report {
         let mut aborts = 0;
@@ -20,7 +17,7 @@ impl Runner {
             let goes_on = match receipt.ending {
                 Ending::Committed if !batches.advance() => return report,
                 Ending::Committed => true,
-                Ending::Aborted(_) => aborts < ABORTS_MAX,
+                Ending::Aborted(_) => aborts < Batches::ABORTS_MAX,
                 Ending::Rejected(Reason::TooMuchWork { .. }) => batches.halve(),
                 Ending::Rejected(_) => false,
             };

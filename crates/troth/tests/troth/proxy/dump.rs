@@ -142,3 +142,27 @@ fn openhands_ledger_loads_without_a_warning() {
     let totals = "SELECT count(*), sum(budget) FROM funds";
     assert_eq!(ask(&postgres, totals).ok(), Proxy::start(&site, &[]).psql(totals).ok());
 }
+
+#[test]
+fn foreign_keys_keep_their_actions_and_no_reserved_id_is_given_again() {
+    let site = site_on(
+        "CREATE TABLE p (id SERIAL PRIMARY KEY);
+         CREATE TABLE c (id INT PRIMARY KEY, a INT REFERENCES p ON DELETE CASCADE ON UPDATE RESTRICT,
+            b INT REFERENCES p ON DELETE SET NULL ON UPDATE SET DEFAULT DEFERRABLE INITIALLY DEFERRED, c INT REFERENCES p)",
+    );
+    let proxy = Proxy::start(&site, &KEY);
+    assert!(proxy.psql("BEGIN; INSERT INTO p DEFAULT VALUES RETURNING 'id', id; ROLLBACK").ok().contains("id|1"));
+    site.sql_with(&["--strict"], "SELECT count(*) FROM p").expect("verified");
+    let (postgres, loaded) = load(&site, &dump(&site, &[]));
+    assert_eq!((loaded.ok(), &*loaded.err), ("", ""));
+    assert_eq!(ask(&postgres, "INSERT INTO p DEFAULT VALUES RETURNING id").ok(), "2\n");
+    for query in [
+        "SELECT conname, confupdtype, confdeltype, condeferrable, condeferred, pg_get_constraintdef(oid) FROM pg_constraint
+         WHERE contype = 'f' ORDER BY 1",
+        "SELECT constraint_name, is_deferrable, initially_deferred FROM information_schema.table_constraints
+         WHERE constraint_type = 'FOREIGN KEY' ORDER BY 1",
+    ] {
+        assert_eq!(proxy.psql(query).ok(), ask(&postgres, query).ok());
+    }
+    assert_eq!(ask(&postgres, "SELECT count(*) FROM pg_constraint WHERE condeferred").ok(), "1\n");
+}

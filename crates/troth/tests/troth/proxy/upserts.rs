@@ -82,3 +82,24 @@ fn clients_that_return_their_ids_and_upsert_one_row_never_abort() {
     assert_eq!(proxies[0].psql("SELECT * FROM t").ok(), "1|160|31\n");
     println!("{}", proxies[0].psql("SELECT count(*), max(last_id) FROM troth_id_ranges").ok());
 }
+
+#[test]
+fn inserts_go_on_once_no_more_ids_can_be_reserved() {
+    let site = site_on("CREATE TABLE t (id SMALLSERIAL PRIMARY KEY, n INT)");
+    let proxy = Proxy::start(&site, &KEY);
+    for _ in 0..5 {
+        proxy.psql("BEGIN; INSERT INTO t (n) SELECT n FROM generate_series(1, 4000) n; ROLLBACK").ok();
+    }
+    let shown = proxy.psql("BEGIN; INSERT INTO t (n) SELECT n FROM generate_series(1, 4500) n RETURNING id, n; COMMIT");
+    let stored = proxy.psql("SELECT * FROM t ORDER BY id");
+    assert!(stored.ok().lines().count() == 4500 && shown.ok().contains(stored.ok()));
+    assert_eq!(proxy.psql("SELECT max(last_id) < 16384 FROM troth_id_ranges").ok(), "t\n");
+}
+
+#[test]
+fn a_lone_insert_counts_the_rows_of_a_query_that_reads_no_table() {
+    let site = site_on("CREATE TABLE t (id INT PRIMARY KEY)");
+    let proxy = Proxy::start(&site, &KEY);
+    assert_eq!(proxy.psql("INSERT INTO t SELECT n FROM generate_series(1, 3) n").ok(), "INSERT 0 3\n");
+    assert_eq!(proxy.psql("INSERT INTO t VALUES ((SELECT 4))").ok(), "INSERT 0 1\n");
+}
