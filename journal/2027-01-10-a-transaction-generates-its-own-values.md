@@ -57,5 +57,5 @@ A member can thus still make others' transactions abort each other, in a `SMALLS
 
 **What held.** 24 connections of two members ran 1,600 transactions, while three of four validators were paused in turn and the fourth was killed. Each returned an id, a UUID and a time, inserted a child, and upserted one row, and a third were then deleted with their children.
 None aborted, all returned values were the stored ones, and the counter was exact. Twelve kinds of computed write each aborted when another changed what they had read.
-Of 66 writes compared with PostgreSQL, one gave [a wrong result](2027-01-10-foreign-keys-actions.md). Six more differed by a refusal, or because Troth checks keys at the end of a statement.
+Of over 60 writes compared with PostgreSQL, one gave [a wrong result](2027-01-10-foreign-keys-actions.md). Six more differed by a refusal, or because Troth checks keys at the end of a statement.
 No prefix of six `UPDATE`s and `DELETE`s took a cut-off keyword for an alias. `INSERT ... SELECT ... FROM t WHE;` does, as in PostgreSQL, since `FROM widgets w` is ordinary there.

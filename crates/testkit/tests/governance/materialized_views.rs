@@ -228,7 +228,8 @@ fn a_hot_group_aborts_nothing_and_no_sum_can_be_filled_up() {
         let sql = format!("INSERT INTO gifts VALUES ({}, 'payment', 1, {party}, {})", 1000 + n, i64::MAX);
         let read = Range { table: gifts, condition: Condition::equal(id, (1000 + n).into()), last: None };
         let reads = Some(Reads { height, ranges: vec![read] });
-        let body = troth_client::TransactionBody { reads, statements: network.chain.statements(&sql) };
+        let body =
+            troth_client::TransactionBody { stamped_at: None, reads, statements: network.chain.statements(&sql) };
         network.chain.sign(&key(n as u8 % 40), body)
     }));
     assert_eq!(network.chain.commit(&block), []);
@@ -341,4 +342,30 @@ fn validators_reject_a_view_that_sql_could_not_have_declared() {
     assert!(network.chain.sign(&key(0), statements).check_allowed_by(Rules::V3).is_err());
     let error = troth_sql::Schema::with_rules(Rules::V3).read(&format!("{GIFTS}{PAYEES}")).unwrap_err();
     assert!(error.to_string().contains("version 4 of the rules"), "{error}");
+}
+
+#[test]
+fn cascades_and_upserts_keep_a_view_exact() {
+    let schema = "CREATE TABLE shares (id INT PRIMARY KEY, fund BIGINT REFERENCES funds ON DELETE CASCADE ON UPDATE CASCADE, n INT);
+        CREATE MATERIALIZED VIEW held AS SELECT fund, sum(n) FROM shares GROUP BY 1";
+    let mut network = network(schema, 0);
+    for (write, totals) in [
+        ("INSERT INTO funds (id) VALUES (1), (2)", ""),
+        ("INSERT INTO shares VALUES (1, 1, 5), (2, 1, 6), (3, 2, 7)", "1 11 2 7"),
+        ("UPDATE funds SET id = 3 - id", "1 7 2 11"),
+        (
+            "INSERT INTO shares VALUES (1, 1, 9), (4, 1, 1) ON CONFLICT (id) DO UPDATE SET n = greatest(shares.n, 9)",
+            "1 8 2 15",
+        ),
+        ("DELETE FROM funds WHERE id = 2", "1 8"),
+    ] {
+        let Ok(troth_testkit::Ran::Commit(body)) = network.chain.run(&mut Session::default(), write) else {
+            panic!("{write}")
+        };
+        let signed = network.chain.sign(&TestChain::key(1), body);
+        network.chain.commit(&[signed]);
+        Insider::new(&network.chain);
+        let rows = network.chain.select("SELECT * FROM held ORDER BY 1").rows.concat();
+        assert_eq!(Vec::from_iter(rows.iter().map(ToString::to_string)).join(" "), totals, "{write}");
+    }
 }
