@@ -74,6 +74,6 @@ impl<D: Platform> LightClientOn<D> {
             writer.keep_ids(of, (first as i64).saturating_add(count.into())..=last as i64, date);
             Some((of, first as i64))
         };
-        counts.iter().zip(self.select(plan).await.ok()?.rows).map(keep).collect()
+        counts.iter().zip(self.select_uncached(plan).await.ok()?.rows).map(keep).collect()
     }
 }

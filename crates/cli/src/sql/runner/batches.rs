@@ -30,12 +30,14 @@ impl Runner {
     }
 
     fn write_batch(&mut self, batches: &mut Batches) -> Report {
-        let found = match batches.read_of_end(&self.catalogue()).map(|plan| self.wait(self.light_client.select(plan))) {
-            Ok(Some(Ok(found))) => found,
-            Ok(Some(Err(error))) => return error.into(),
-            Ok(None) => return Report::Cancelled,
-            Err(error) => return Report::invalid(error),
-        };
+        let found =
+            match batches.read_of_end(&self.catalogue()).map(|plan| self.wait(self.light_client.select_uncached(plan)))
+            {
+                Ok(Some(Ok(found))) => found,
+                Ok(Some(Err(error))) => return error.into(),
+                Ok(None) => return Report::Cancelled,
+                Err(error) => return Report::invalid(error),
+            };
         match batches.write(&found.rows, &self.catalogue()) {
             Ok(Command::Write(statements)) => self.commit(statements.into()),
             Ok(Command::PlannedWrite(plan)) => self.write(plan),
