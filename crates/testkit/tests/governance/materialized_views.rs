@@ -346,7 +346,8 @@ fn validators_reject_a_view_that_sql_could_not_have_declared() {
 
 #[test]
 fn cascades_and_upserts_keep_a_view_exact() {
-    let schema = "CREATE TABLE shares (id INT PRIMARY KEY, fund BIGINT REFERENCES funds ON DELETE CASCADE ON UPDATE CASCADE, n INT);
+    let schema = "CREATE TABLE shares (id INT PRIMARY KEY,
+            fund BIGINT NOT NULL REFERENCES funds ON DELETE CASCADE ON UPDATE CASCADE, n INT);
         CREATE MATERIALIZED VIEW held AS SELECT fund, sum(n) FROM shares GROUP BY 1";
     let mut network = network(schema, 0);
     for (write, totals) in [
