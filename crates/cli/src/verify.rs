@@ -268,6 +268,7 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &SignatureCache) -> Result<Accepte
         replies: 1,
         with_reading: false,
         lineage_bytes: 0,
+        erasures: 0,
         server: 0,
         failures: Vec::new(),
     };

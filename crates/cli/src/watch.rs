@@ -137,5 +137,9 @@ fn print(change: &Change, subscription: &Subscription, format: Format) -> io::Re
         let prefix = [Datum::Integer(change.height.0.into()), Datum::Text(word.into())];
         rows.iter().try_for_each(|row| sheet.push(&[&prefix[..], row].concat()))?;
     }
+    if change.erased {
+        let prefix = [Datum::Integer(change.height.0.into()), Datum::Text("erased".into())];
+        sheet.push(&[&prefix[..], &vec![Datum::Null; subscription.columns().len()]].concat())?;
+    }
     sheet.print(Style::default())
 }

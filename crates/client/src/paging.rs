@@ -503,6 +503,8 @@ impl PagedQuery {
     /// Only a complete answer has a warrant, so this panics otherwise.
     pub fn finish(self) -> Warrant {
         assert!(self.is_complete(), "the answer is not complete");
-        self.warrant.expect("even an empty answer takes a reply")
+        let (warrant, answer) = (self.warrant.expect("even an empty answer takes a reply"), &self.shared.answer);
+        // The reply that counts erasures can be as of a later height than the rows.
+        Warrant { as_of: answer.as_of().unwrap_or(warrant.as_of), erasures: answer.erasures(), ..warrant }
     }
 }

@@ -682,6 +682,7 @@ impl<Q: Question> RequestTask<Q> {
                 replies: 1,
                 with_reading,
                 lineage_bytes,
+                erasures: 0,
                 server,
                 failures,
             },

@@ -30,6 +30,9 @@ pub struct Change {
     pub height: Height,
     pub added: Vec<Vec<Datum>>,
     pub removed: Vec<Vec<Datum>>,
+    /// Whether it erased a value in a column that the query reads. That makes no new version, and what the value was cannot be
+    /// told any more. So a subscriber that keeps rows must read them again, as of this height.
+    pub erased: bool,
 }
 
 /// Call [`LightClientOn::poll`] to fetch changes, and [`Self::take`] to get them.
@@ -127,6 +130,7 @@ impl<D: Platform> LightClientOn<D> {
                 }
                 Err(Error::Answer(AnswerError::TooCostly(_) | AnswerError::TooCostlyWithout(..)))
                     if subscription.narrow_below(self.floor()) => {}
+                Err(Error::Answer(AnswerError::Erased)) => {}
                 fetched => return fetched,
             }
         }
@@ -150,6 +154,7 @@ impl<D: Platform> LightClientOn<D> {
                 continue;
             }
             let warrant = reading.finish();
+            self.fetch_erasures(subscription, warrant.as_of, &mut found).await?;
             // Another client with the same home may have been told to follow a restart.
             if let Some(restart) = self.client().signature_cache.trust().restart_after(subscription.history) {
                 return Err(Error::Restarted(restart));
@@ -161,6 +166,31 @@ impl<D: Platform> LightClientOn<D> {
             }
             return Ok(());
         }
+    }
+
+    /// Notes the heights up to `until` at which a column that the query reads was erased.
+    async fn fetch_erasures(&self, subscription: &Subscription, until: Height, found: &mut Found) -> Result<(), Error> {
+        let catalogue = self.catalogue();
+        let (table, columns) = subscription.plan.erasable_columns(&catalogue);
+        if columns.is_empty() || until <= found.after {
+            return Ok(());
+        }
+        let columns = Vec::from_iter(columns.iter().map(|column| column.0.to_string())).join(", ");
+        let sql = format!(
+            "SELECT _since FROM troth_erasures WHERE table_id = {} AND column_id IN ({columns}) AND _since > {} GROUP BY _since",
+            table.0,
+            Version::end_of(found.after).0,
+        );
+        let planned = Sql::new(&sql, &[]).plan(&catalogue).command.map_err(|error| AnswerError::Sql(error.into()))?;
+        let Command::Select(plan) = planned else { unreachable!("it is a query") };
+        let mut reading = PagedQuery::new(plan).pinned_at(until);
+        while !reading.is_complete() {
+            for row in self.next_page(&mut reading).await?.rows {
+                let [Datum::Integer(version)] = row[..] else { unreachable!("a version is an integer") };
+                found.at(Version(version as i64).height(), &[]).erased = true;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether the next poll will go to another server.
@@ -245,7 +275,8 @@ impl Subscription {
         let rest = self.backlog.filter(|backlog| backlog.end > as_of);
         self.backlog = rest.map(|backlog| Backlog { span: backlog.span.saturating_mul(growth), ..backlog });
         let changes = found.by_height.into_values().map(Change::net);
-        self.ready.extend(changes.filter(|change| !change.added.is_empty() || !change.removed.is_empty()));
+        self.ready
+            .extend(changes.filter(|change| change.erased || !change.added.is_empty() || !change.removed.is_empty()));
     }
 }
 

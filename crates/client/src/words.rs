@@ -13,6 +13,7 @@ pub fn warrant(rows: u64, warrant: &Warrant) -> String {
     parts.push(count(warrant.header.signers().len() as u64, "signer"));
     parts.push(format!("proof {}", bytes(warrant.wire_bytes)));
     parts.extend((warrant.replies > 1).then(|| count(warrant.replies.into(), "page")));
+    parts.extend((warrant.erasures > 0).then(|| format!("{} erased", count(warrant.erasures, "value"))));
     parts.join(" · ")
 }
 

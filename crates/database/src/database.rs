@@ -8,7 +8,10 @@ use crate::{
     loan::{Loan, Meter},
     saved,
 };
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
 use troth_model::{Header, Height, Rules, SignedTransaction, Timestamp};
 use troth_trie::{MemoryBudget, Root, Store, StoreError, Usage};
 
@@ -34,6 +37,9 @@ struct Progress {
     made_bytes: u64,
     saved_bytes: u64,
     usage: Usage,
+    scrub_delay: Option<Duration>,
+    /// How many erasures the saved state has, and how many of those the file has been scrubbed of.
+    erasures: (u64, u64),
 }
 
 /// A finalised state, which can be saved even after later ones have been finalised.
@@ -63,6 +69,8 @@ impl Database {
             made_bytes: 0,
             saved_bytes: 0,
             usage: writer.journal.usage(),
+            scrub_delay: None,
+            erasures: (state.erasures()?, writer.scrubbed),
         };
         Ok((
             Self(Arc::new(Inner { anchor, certificate, progress: progress.into(), loan, writer: writer.into() })),
@@ -191,6 +199,17 @@ impl Database {
         self.0.writer.lock().expect("no holder panics").journal.limit_interior_bytes(bytes);
     }
 
+    /// Has later saves scrub the file of erased values, whenever one of those has waited for `delay`.
+    pub fn scrub_after(&self, delay: Duration) {
+        self.progress().scrub_delay = Some(delay);
+    }
+
+    /// How many erased values of the saved state may still be in the file.
+    pub fn unscrubbed_erasures(&self) -> u64 {
+        let (all, scrubbed) = self.progress().erasures;
+        all.saturating_sub(scrubbed)
+    }
+
     /// Makes the newest finalised state durable, atomically, and returns its height. Other work goes on meanwhile.
     pub fn save(&self) -> Result<Height, StoreError> {
         let mut writer = self.0.writer.lock().expect("no holder panics");
@@ -220,11 +239,16 @@ impl Database {
         // They may hold extents that this save could otherwise free.
         drop(self.take_retired());
         writer.save(&state, header.as_ref(), certificate)?;
+        let scrub_delay = self.progress().scrub_delay;
+        if let Some((header, delay)) = header.as_ref().zip(scrub_delay) {
+            writer.scrub_if_due(&state, header, delay)?;
+        }
         if let Some((loan, header)) = self.0.loan.as_ref().zip(header) {
             loan.note_saved(state.height(), header.time);
         }
         let mut progress = self.progress();
         progress.saved_bytes = made_bytes;
+        progress.erasures = (state.erasures()?, writer.scrubbed);
         progress.usage = writer.journal.usage();
         Ok(state.height())
     }

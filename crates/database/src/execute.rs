@@ -7,6 +7,7 @@ mod claims;
 mod conflict;
 mod effort;
 mod epochs;
+mod erase;
 mod folded;
 mod foresight;
 mod generate;
@@ -163,12 +164,13 @@ pub fn block(
     tables
         .record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)])?;
     let next_epoch = tables.next_epoch.take();
+    let erasures = std::mem::take(&mut tables.enacted_erasures);
     let state = match tables.next_catalogue.take() {
         Some(catalogue) => tables.seal()?.with_catalogue(catalogue)?,
         None => tables.seal()?,
     };
     Ok(Executed {
-        state,
+        state: erase::finish_enacted(state, time, erasures)?,
         left_out,
         work: spending.by_member,
         least_work: spending.least_by_member,

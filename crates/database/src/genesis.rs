@@ -165,6 +165,7 @@ impl StateBuilder {
         let table = self.catalogue().table(id).expect("the caller found the table");
         let row: Cells = [Cell::Int(since.0), Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect();
         let checked = rules::is_writable(table).and_then(|()| rules::has_every_column(table, values));
+        let checked = checked.and_then(|()| rules::gives_no_companion(table, |id| row[id.index()] != Cell::Null));
         checked.and_then(|()| rules::is_sound(table, &row, None))?;
         self.add_new(id, &row)
     }

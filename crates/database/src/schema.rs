@@ -4,7 +4,8 @@ use crate::price::Price;
 use troth_model::{
     Catalogue, Era, Index, MaterializedView, RuleKind, Table, TableId, TrieId,
     system::{
-        approvals, capacity, epochs, id_ranges, jobs, key_scopes, members, proposals, quotas, servers, sites, witnesses,
+        approvals, capacity, epochs, erasures, id_ranges, jobs, key_scopes, members, proposals, quotas, servers, sites,
+        witnesses,
     },
 };
 use troth_trie::{Shape, StoreError};
@@ -36,6 +37,8 @@ pub struct Schema {
     /// `None` before rules 4.
     pub witnesses: Option<TableId>,
     pub id_ranges: Option<TableId>,
+    /// `None` before rules 4.
+    pub erasures: Option<TableId>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +92,7 @@ impl Schema {
             sites: governance_table(&catalogue, sites::NAME),
             witnesses: governance_table(&catalogue, witnesses::NAME),
             id_ranges: governance_table(&catalogue, id_ranges::NAME),
+            erasures: governance_table(&catalogue, erasures::NAME),
             quotas,
             key_scopes,
             governance,

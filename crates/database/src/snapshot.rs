@@ -6,10 +6,16 @@
 //!
 //! Chunks are merged into the tries and saved just as blocks are. An unfinished copy is a store without a header, whose note lists
 //! the ranges that it lacks.
+//!
+//! An erasure cannot be taken back. So a copy that has met a row which was erased after its height is *overtaken*, and must
+//! [advance](Snapshot::advance) to a later height, for which it fetches only what is new. That is repeated until a pass meets no
+//! such row. The passes get shorter, and owners can erase during only one minute in ten, so that soon happens. The copy then applies
+//! [the erasures](erasures) since its first height to the rows that it had fetched before them.
 
 mod changes;
 mod chunk;
 mod derive;
+mod erasures;
 mod range;
 
 pub use chunk::{Chunk, ChunkError};
@@ -23,8 +29,8 @@ use crate::{
 use range::can_be_copied;
 use rayon::prelude::*;
 use std::sync::{Arc, Mutex};
-use troth_model::{Catalogue, Era, Header, IndexState, wire};
-use troth_trie::{MemoryBudget, Root, Storage, Store, StoreError};
+use troth_model::{Catalogue, Era, Header, Height, IndexState, Timestamp, wire};
+use troth_trie::{MemoryBudget, Root, Shape, Storage, Store, StoreError};
 
 /// A state that is being copied. After an error, drop it.
 pub struct Snapshot {
@@ -36,9 +42,18 @@ pub struct Snapshot {
     entries: u64,
     /// Whether the store holds an earlier whole state, which must stay until this one is whole.
     is_update: bool,
+    /// Every row has the erasures up to this height.
+    first_height: Height,
+    /// The date of the newest erasure that any row has shown.
+    erased_at: Timestamp,
 }
 
 impl Snapshot {
+    fn new(writer: Writer, header: Header, state: State, missing: Vec<IndexRange>) -> Self {
+        let (writer, first_height, erased_at) = (Arc::new(writer.into()), header.height, Timestamp(0));
+        Self { writer, header, state, missing, entries: 0, is_update: false, first_height, erased_at }
+    }
+
     /// Begins to copy the state of `anchor`, whose `catalogue` this is, into an empty store.
     pub fn begin(
         store: Arc<dyn Store>,
@@ -49,8 +64,7 @@ impl Snapshot {
         let header = anchor.0.clone();
         let (state, missing) = starting_point(Storage::new(store, budget), None, catalogue, &header)?;
         let writer = Writer::create(&state, Some(anchor))?;
-        let mut snapshot =
-            Self { writer: Arc::new(writer.into()), header, state, missing, entries: 0, is_update: false };
+        let mut snapshot = Self::new(writer, header, state, missing);
         snapshot.save_progress().map(|()| snapshot)
     }
 
@@ -66,11 +80,17 @@ impl Snapshot {
                 return Err(StoreError::Damaged("a segment does not match its checksum".into()));
             }
         }
-        let (missing, entries) = match finished {
-            Some(_) => (Vec::new(), 0),
-            None => wire::decode(&note, usize::MAX, "progress of a snapshot")?,
-        };
-        Ok(Self { writer: Arc::new(writer.into()), header: header.clone(), state, missing, entries, is_update: false })
+        let mut snapshot = Self::new(writer, header.clone(), state, Vec::new());
+        if finished.is_none() {
+            const WHAT: &str = "progress of a snapshot";
+            let mut reader = wire::Reader(&note);
+            (snapshot.missing, snapshot.entries) = reader.get(WHAT)?;
+            if !reader.0.is_empty() {
+                (snapshot.first_height, snapshot.erased_at) = reader.get(WHAT)?;
+            }
+            reader.finish()?;
+        }
+        Ok(snapshot)
     }
 
     /// Begins to bring the whole state in `store` up to `anchor`, which must be later in the same history. Only what has changed
@@ -85,7 +105,24 @@ impl Snapshot {
         let header = anchor.0.clone();
         let (state, missing) = starting_point(old.0.storage.clone(), Some(&old), catalogue, &header)?;
         writer.replace_anchor(&state, anchor);
-        Ok(Self { writer: Arc::new(writer.into()), header, state, missing, entries: 0, is_update: true })
+        Ok(Self { is_update: true, first_height: old.height(), ..Self::new(writer, header, state, missing) })
+    }
+
+    /// Whether it holds a row that was erased after its height, so that it cannot be finished.
+    pub fn is_overtaken(&self) -> bool {
+        self.erased_at > self.header.time
+    }
+
+    /// Goes on to `anchor`, which must be later in the same history. Call it once all that can be fetched has been applied.
+    pub fn advance(mut self, catalogue: Catalogue, anchor: Anchor) -> Result<Self, StoreError> {
+        self.derive_missing(|range, catalogue| {
+            range.trie_id(catalogue).is_some_and(|id| can_be_copied(catalogue, id))
+        })?;
+        self.header = anchor.0.clone();
+        let old = self.state;
+        (self.state, self.missing) = starting_point(old.0.storage.clone(), Some(&old), catalogue, &self.header)?;
+        self.writer.lock().expect("no holder panics").replace_anchor(&self.state, anchor);
+        self.save_progress().map(|()| self)
     }
 
     /// The header of the state that was last copied into `store`, and whether that copy is finished. It reads very little.
@@ -130,8 +167,14 @@ impl Snapshot {
     fn merge(&mut self, all: Vec<(IndexRange, changes::Changes)>) -> Result<(), StoreError> {
         let old = &self.state.0;
         let mut by_index = Vec::from_iter(old.roots.chunks(2).map(|_| Vec::new()));
-        for (range, changes) in all {
+        for (range, mut changes) in all {
             self.entries += changes.entries();
+            if changes.erased_at > self.header.time {
+                changes.fit_to(&old.schema.shapes[range.trie()].table)?;
+            }
+            self.erased_at = self.erased_at.max(changes.erased_at);
+            // An earlier pass may have met erasures of which the catalogue of these rows knows nothing.
+            changes.may_have_moved |= self.erased_at > self.header.time;
             by_index[range.trie() / 2].push((range, changes));
         }
         let mut roots = old.roots.clone();
@@ -151,21 +194,20 @@ impl Snapshot {
     /// The same as a job, during which further chunks may be applied. It must end before any later save begins.
     pub fn deferred_save(&self) -> impl FnOnce() -> Result<(), StoreError> + Send + use<> {
         let (writer, state) = (self.writer.clone(), self.state.clone());
-        let note = (!self.is_update).then(|| wire::encode(&(&self.missing, self.entries)));
+        let note =
+            (!self.is_update).then(|| wire::encode(&(&self.missing, self.entries, self.first_height, self.erased_at)));
         move || note.map_or(Ok(()), |note| writer.lock().expect("no holder panics").save(&state, None, &note))
     }
 
     /// Saves the whole state, with the `certificate` of its header or of a later one, which may be empty.
-    /// It fails with [`StoreError::Damaged`] if the rows do not make the header's root.
+    /// It fails with [`StoreError::Damaged`] if the rows do not make the header's root, as those of an overtaken copy do not.
     pub fn finish(mut self, certificate: &[u8]) -> Result<State, StoreError> {
-        while let Some(range) = self.missing.pop() {
-            let primary = self.state.clone();
-            if primary.0.schema.is_of_view(range.trie()) {
-                self.state = derive::views(&primary, &range, &mut self.missing)?;
-            } else {
-                derive::changes(&primary, &range, |changes| self.merge(vec![(range.clone(), changes)]))?;
-            }
-            self.save_progress()?;
+        let reordered;
+        (self.state, reordered) = erasures::apply(self.state, self.first_height)?;
+        self.derive_again(&Vec::from_iter(reordered))?;
+        if self.state.root() != self.header.state && self.state.rules().has_erasure {
+            // A later erasure may have moved a row from where the copy had yet to look to where it had looked already.
+            self.derive_again(&ordered_by_text(&self.state.0.schema))?;
         }
         if self.state.root() != self.header.state {
             let height = self.header.height;
@@ -174,6 +216,43 @@ impl Snapshot {
         self.writer.lock().expect("no holder panics").save(&self.state, Some(&self.header), certificate)?;
         Ok(self.state)
     }
+
+    /// Empties the indexes that have these live `tries`, and derives all that is missing.
+    fn derive_again(&mut self, tries: &[usize]) -> Result<(), StoreError> {
+        let (old, mut roots) = (&self.state.0, self.state.0.roots.clone());
+        for &trie in tries {
+            roots[trie..trie + 2].fill(Root::default());
+            self.missing.retain(|range| range.trie() != trie);
+            self.missing.push(IndexRange::whole(trie, None));
+        }
+        self.state = State::new(old.height, old.schema.clone(), old.storage.clone(), roots, 0);
+        self.derive_missing(|_, _| true)
+    }
+
+    fn derive_missing(&mut self, is_wanted: impl Fn(&IndexRange, &Catalogue) -> bool) -> Result<(), StoreError> {
+        while let Some(place) = self.missing.iter().rposition(|range| is_wanted(range, self.catalogue())) {
+            let (range, primary) = (self.missing.remove(place), self.state.clone());
+            if primary.0.schema.is_of_view(range.trie()) {
+                self.state = derive::views(&primary, &range, &mut self.missing)?;
+            } else {
+                derive::changes(&primary, &range, |changes| self.merge(vec![(range.clone(), changes)]))?;
+            }
+            self.save_progress()?;
+        }
+        Ok(())
+    }
+}
+
+/// The live tries of the indexes in which any erasure could move a row, even one that only a later catalogue allows.
+fn ordered_by_text(schema: &Schema) -> Vec<usize> {
+    let may_move = |shape: &Shape| {
+        let (table, index) = (&shape.table, shape.index());
+        let is_by_text = |(column, _)| table.holds_free_text(column) && table.is_ordered_by(index, column);
+        !table.is_system()
+            && index.is_ready()
+            && (table.erasure_reorders(index) || table.visible_columns().any(is_by_text))
+    };
+    (0..schema.shapes.len()).step_by(2).filter(|&trie| may_move(&schema.shapes[trie])).collect()
 }
 
 /// The tries of `old` that only need bringing up to date, with empty ones for the rest, and what they all lack.

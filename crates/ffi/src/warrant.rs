@@ -24,6 +24,9 @@ pub struct Warrant {
     pub server: u32,
     /// The servers that lied or failed on the way, each once.
     pub failures: Vec<Failure>,
+    /// How many values have been erased in the columns by which the query filters, groups or sorts.
+    #[uniffi(default = 0)]
+    pub erasures: u64,
 }
 
 #[derive(Debug, uniffi::Record)]
@@ -50,6 +53,7 @@ impl From<troth_client::Warrant> for Warrant {
             age_proven: warrant.age_proven,
             signers: warrant.header.signers().iter().map(|&server| server as u32).collect(),
             wire_bytes: warrant.wire_bytes,
+            erasures: warrant.erasures,
             server: warrant.server as u32,
             failures: warrant.failures.iter().map(Failure::from).collect(),
         }

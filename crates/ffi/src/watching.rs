@@ -15,6 +15,9 @@ pub struct Change {
     pub height: u64,
     pub added: Vec<Vec<Cell>>,
     pub removed: Vec<Vec<Cell>>,
+    /// Whether it erased a value in a column that the query reads. A subscriber that keeps rows must then read them again.
+    #[uniffi(default = false)]
+    pub erased: bool,
 }
 
 /// Every change to a query's rows, once each and in order. Fetching and taking are separate calls, so that a cancelled call
@@ -66,8 +69,8 @@ impl Subscription {
 
     /// The next change that `poll` has fetched.
     pub fn take(&self) -> Option<Change> {
-        let troth_client::Change { height, added, removed } = self.state().take()?;
-        Some(Change { height: height.0, added: value::rows(added), removed: value::rows(removed) })
+        let troth_client::Change { height, added, removed, erased } = self.state().take()?;
+        Some(Change { height: height.0, added: value::rows(added), removed: value::rows(removed), erased })
     }
 
     /// Waits until the next poll is due, and makes it, unless a change is ready. After an error it can be called again.

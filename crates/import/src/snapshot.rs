@@ -112,9 +112,13 @@ impl<'a> Snapshot<'a> {
         Ok(versions.into_iter().sorted().into_group_map_by(|version| values_in(columns, &version.row)))
     }
 
-    /// A row of `SELECT *` as it is stored.
+    /// A row of `SELECT *` as an INSERT would have it, which is without marks or salts.
     pub fn values(&self, row: &[Datum]) -> Result<Vec<Value>> {
-        self.table.declared().iter().zip(row).map(|(column, datum)| value_of(&column.kind, datum)).collect()
+        let mut values = vec![Value::Null; self.table.declared().len()];
+        for ((id, column), datum) in self.table.visible_columns().zip(row) {
+            values[id.index() - ColumnId::HIDDEN] = value_of(&column.kind, datum)?;
+        }
+        Ok(values)
     }
 
     fn moment(&self) -> String {

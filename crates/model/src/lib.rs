@@ -71,6 +71,7 @@ pub use schema::{
     annotations::{Annotations, Comment},
     catalogue::{Catalogue, CatalogueError, Era, TableId, TrieId},
     change::{SchemaChange, SchemaEdit, keyless_reference},
+    erasure::{Erasability, ErasableColumn, Erasure, Marks},
     generated::GeneratedColumn,
     job::{Job, JobKind, JobStatus},
     key::{KEY_BYTES_MAX, Key, KeyPart, Term},

@@ -141,6 +141,19 @@ impl Scan {
             + sorts.map(|order| 1 + order.0.len()).chain(totals).sum::<usize>()
     }
 
+    /// Whether the column can decide which rows it finds, in which order, or with which totals.
+    pub fn depends_on(&self, column: ColumnId) -> bool {
+        let mut orders = self.after.iter().map(|cursor| &cursor.order).chain(self.rows.iter().map(|rows| &rows.order));
+        let is_in_totals = |totals: &Totals| {
+            totals.group_by.iter().any(|it| it.column == column)
+                || totals.measures.iter().any(|it| it.column() == column)
+        };
+        self.condition.mentions(column)
+            || self.links.iter().any(|link| link.column == column)
+            || orders.any(|order| order.0.iter().any(|sort| sort.column == column))
+            || self.totals.iter().any(is_in_totals)
+    }
+
     /// Its totals, if it asks for nothing else.
     pub fn only_totals(&self) -> Option<&Totals> {
         self.totals.as_ref().filter(|_| self.rows.is_none())

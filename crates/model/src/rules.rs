@@ -82,6 +82,8 @@ pub struct Rules {
     pub has_conditional_writes: bool,
     /// Whether a foreign key may be deferred, or have actions such as `ON DELETE CASCADE`.
     pub has_referential_actions: bool,
+    /// Whether text and bytes can be erased from every version of a row. See [`crate::Erasure`].
+    pub has_erasure: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// A block takes no more transactions once it has done this much work.
@@ -143,6 +145,7 @@ impl Rules {
         has_reserved_values: false,
         has_conditional_writes: false,
         has_referential_actions: false,
+        has_erasure: false,
         transaction_work_max: 600_000,
         block_work_max: 2_000_000,
         job_step_work: 0,
@@ -205,6 +208,7 @@ impl Rules {
         has_reserved_values: true,
         has_conditional_writes: true,
         has_referential_actions: true,
+        has_erasure: true,
         ..*Self::V3
     };
 
@@ -227,6 +231,7 @@ impl Rules {
             && self.has_reserved_values
             && self.has_conditional_writes
             && self.has_referential_actions
+            && self.has_erasure
     }
 
     /// The alphabet of the constraints and views that are declared under these rules.

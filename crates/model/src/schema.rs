@@ -5,6 +5,7 @@ pub mod catalogue;
 pub mod change;
 mod declarable;
 pub mod enforceable;
+pub mod erasure;
 pub(crate) mod generated;
 pub mod job;
 pub mod key;

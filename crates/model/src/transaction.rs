@@ -17,8 +17,9 @@ pub(crate) mod upsert;
 pub(crate) mod witness_list;
 
 use crate::{
-    ColumnId, Condition, Consent, Domain, Expression, Governance, Guard, Hash, History, KeyScope, Malformed, PublicKey,
-    Reads, Rules, SecretKey, Signature, TableId, Timestamp, TransactionId, Upsert, Value, digest,
+    ColumnId, Condition, Consent, Domain, Erasure, Expression, Governance, Guard, Hash, History, KeyScope, Malformed,
+    PublicKey, Reads, Rules, SchemaEdit, SecretKey, Signature, TableId, Timestamp, TransactionId, Upsert, Value,
+    WriteKind, digest,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -88,6 +89,8 @@ pub enum Statement {
         column: ColumnId,
         count: u16,
     } = 169,
+    /// A transaction that has one may have no other kind of statement.
+    Erase(Erasure) = 224,
 }
 
 /// A transaction with a signature that may not have been checked yet. Cloning one is cheap.
@@ -108,6 +111,19 @@ struct Signed {
 }
 
 impl Statement {
+    /// Whether it has a tag that only [`Rules::has_erasure`] allows.
+    fn needs_erasure(&self) -> bool {
+        let allows_erasure = |edit: &SchemaEdit| matches!(edit, SchemaEdit::AllowErasure { .. });
+        match self {
+            Self::Erase(_) => true,
+            Self::SetScope { scope, .. } => scope.privileges.iter().flatten().any(|one| one.write == WriteKind::Erase),
+            Self::Govern(Governance::Propose { changes, .. }) => changes.iter().any(|change| {
+                change.erasure().is_some() || change.schema().is_some_and(|it| it.edits.iter().any(allows_erasure))
+            }),
+            _ => false,
+        }
+    }
+
     /// The table of an INSERT, an UPDATE or a DELETE.
     pub fn written_table(&self) -> Option<TableId> {
         match self {
@@ -210,6 +226,9 @@ impl SignedTransaction {
                     || statement.set().iter().any(|(_, to)| to.has_call())) =>
             {
                 Err(Malformed("transaction: validators run upserts and CASE only under version 4 of the rules"))
+            }
+            _ if !rules.has_erasure && statement.needs_erasure() => {
+                Err(Malformed("transaction: erasure needs version 4 of the rules"))
             }
             Statement::Govern(Governance::RevokeVote(_)) if !rules.has_revocable_votes => {
                 Err(Malformed("transaction: REVOKE APPROVAL and REVOKE CONSENT need version 3 of the rules"))

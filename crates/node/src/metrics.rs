@@ -12,6 +12,7 @@ pub static EXECUTION_SECONDS: LazyLock<Histogram> = LazyLock::new(time_histogram
 pub static INTERIOR_BYTES: LazyLock<Gauge> = LazyLock::new(Gauge::default);
 pub static TAIL_BYTES: LazyLock<Gauge> = LazyLock::new(Gauge::default);
 pub static LENT_BYTES: LazyLock<Gauge> = LazyLock::new(Gauge::default);
+pub static UNSCRUBBED_ERASURES: LazyLock<Gauge> = LazyLock::new(Gauge::default);
 pub static EXCESS_MEMORY_BYTES: LazyLock<Gauge> = LazyLock::new(Gauge::default);
 pub static LOST_ROUNDS: LazyLock<Counter> = LazyLock::new(Counter::default);
 

@@ -104,6 +104,8 @@ pub struct Limits {
     /// The block log keeps at least this many blocks, as far as its shares of memory and of open files allow. They must
     /// outlast a peer's state sync. No row, receipt or header depends on them. Only a test keeps all, with `None`.
     pub blocks_kept: Option<u64>,
+    /// A scrub of the store begins once an erased value has waited for this long. It reads the tables that have had erasures.
+    pub scrub_after_s: u32,
     /// The latest blocks that are kept in memory for mirrors. A voter reads older ones from its log; a mirror has none.
     pub feed_bytes: usize,
     /// The log is trimmed a file at a time. Only a test changes this: a log cannot be read with another size.
@@ -134,6 +136,7 @@ impl Default for Limits {
             unsaved_bytes: 128 << 20,
             // About a day's.
             blocks_kept: Some(350_000),
+            scrub_after_s: 12 * 3600,
             feed_bytes: 64 << 20,
             // About an hour's. Every file is kept open.
             blocks_per_file: NZU64!(1 << 14),

@@ -123,7 +123,7 @@ impl From<Error> for Problem {
             }
             Error::Answer(AnswerError::Violation(reason)) => return Self::rejected(reason),
             Error::Answer(AnswerError::ColumnsChanged) => return Self::columns_changed(),
-            Error::Answer(AnswerError::Unforeseen(Unforeseen::Labels)) => "40001",
+            Error::Answer(AnswerError::Unforeseen(Unforeseen::Labels) | AnswerError::Erased) => "40001",
             Error::Timeout(_) | Error::Late(_) | Error::Stalled(_) => "58000",
             // XX001 means corrupted data, which would accuse the servers.
             Error::Refused(_) if error.is_other_version() => "58000",
@@ -133,7 +133,7 @@ impl From<Error> for Problem {
             Error::Answer(AnswerError::Undefined(undefined)) => sqlstate::of_arithmetic(*undefined),
             Error::Answer(AnswerError::Invalid(kind, _)) => sqlstate::of_error(*kind),
             Error::Answer(AnswerError::Unforeseen(
-                Unforeseen::Versions | Unforeseen::Keys | Unforeseen::Governance,
+                Unforeseen::Versions | Unforeseen::Keys | Unforeseen::Governance | Unforeseen::Erasure,
             )) => "0A000",
             Error::Answer(_) => "54000",
             Error::UnknownKey { .. } => "42501",

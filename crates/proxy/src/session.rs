@@ -327,6 +327,7 @@ impl<'a> Session<'a> {
             Some(Statement::Insert { .. } | Statement::Upsert(_) | Statement::ReserveIds { .. }) => "INSERT",
             Some(Statement::Update { .. }) => "UPDATE",
             Some(Statement::Delete { .. }) => "DELETE",
+            Some(Statement::Erase(_)) => "ERASE",
             Some(Statement::Authorise { .. }) => "GRANT",
             Some(Statement::Revoke { .. } | Statement::Govern(Governance::RevokeVote(_))) => "REVOKE",
             Some(Statement::SetScope { .. }) => "ALTER KEY",

@@ -96,7 +96,10 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         | Reason::WriteOutOfScope { .. }
         | Reason::StatementOutOfScope
         | Reason::KeyExpired { .. } => "42501",
-        Reason::InvalidScope => "22023",
+        Reason::InvalidScope | Reason::InvalidErasure => "22023",
+        Reason::NotErasable { .. } => "42501",
+        Reason::ErasureWindowClosed { .. } => "55000",
+        Reason::ErasureAgainstRule { .. } => "2BP01",
         Reason::KeyOverQuota { .. } => "53100",
     }
 }

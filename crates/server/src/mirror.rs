@@ -189,6 +189,8 @@ impl Following<'_> {
         }
         let mut replica = self.open(phones, &service, &upstreams)?;
         let database = replica.database().clone();
+        let own_log = dir.join(crate::folder::LOG);
+        phones.spawn(crate::recovery::old_logs::keep_deleting_erased(own_log, service.clone(), limits.blocks_kept));
         let Some(unreached) = self.replay_own_log(&mut replica, &service, attempts.record.newest(), stop.as_mut())?
         else {
             return Ok(());

@@ -9,6 +9,7 @@ mod chars;
 mod claim;
 mod computed_write;
 pub mod constants;
+mod erasure;
 mod function;
 mod generated;
 mod governance;
@@ -40,6 +41,7 @@ use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 
+pub use erasure::require_erasure;
 pub use group::place_of;
 pub use labels::meets_unknown_labels;
 pub use text::with_backslashes;
@@ -98,6 +100,9 @@ fn other_than_query<'a>(
         Statement::Select(_) | Statement::Explain(_) => unreachable!("a query is bound by the caller"),
         Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => binder.write(statement, catalogue)?,
         Statement::Batch(batch) => binder.batches(batch, catalogue)?,
+        Statement::Erase(erase) => {
+            Command::Write(vec![troth_model::Statement::Erase(binder.erase(erase, catalogue, false)?)])
+        }
         Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
         Statement::Grant { .. } | Statement::AlterKey { .. } | Statement::Revoke { .. } | Statement::Replace { .. }
             if binder.unbound.is_some() =>
@@ -320,8 +325,8 @@ fn find_stored_table<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(Tabl
 
 /// A declared column: the hidden ones are the network's to write.
 pub fn find_column(table: &Table, Name { text, span }: &Name) -> Checked<ColumnId> {
-    let known = table.declared().iter().map(|column| column.name.as_str());
-    let found = table.column(text).filter(|column| column.index() >= ColumnId::HIDDEN);
+    let known = table.visible_columns().map(|(_, column)| column.name.as_str());
+    let found = table.column(text).filter(|it| it.index() >= ColumnId::HIDDEN && !table.is_companion(it.index()));
     found.ok_or_else(|| {
         span.mistake(format!("{} declares no column `{text}`", table.name), one_of(known)).of(ErrorKind::UnknownColumn)
     })

@@ -1,7 +1,8 @@
 //! Turns a query into one for the versions of its rows that have begun or ended since some height.
 
 use troth_model::{
-    Catalogue, ColumnId, Comparison, Condition, Height, Moment, Operator, Order, Rows, Version, Versions,
+    Catalogue, ColumnId, Comparison, Condition, Height, Moment, Operator, Order, Rows, Table, TableId, Version,
+    Versions,
 };
 
 use crate::{Formula, Heading, Kind, Plan};
@@ -41,6 +42,17 @@ impl ChangePlan {
 
     pub fn lacks_labels_of(&self, catalogue: &Catalogue) -> bool {
         self.0.lacks_labels_of(catalogue)
+    }
+
+    /// The table that is watched, and those of its erasable columns that the query reads, according to the `newest` catalogue.
+    pub fn erasable_columns(&self, newest: &Catalogue) -> (TableId, Vec<ColumnId>) {
+        let (plan, scan) = (&self.0, &self.0.sources[0].scan);
+        let reads = |column: ColumnId| {
+            let mut formulas = plan.outputs.iter().chain([&plan.filter]);
+            scan.condition.mentions(column) || formulas.any(|it| !it.reads_only(&|slot| slot != column.index()))
+        };
+        let erasable = newest.table(scan.table).into_iter().flat_map(Table::erasable_columns);
+        (scan.table, erasable.filter(|it| it.cells().any(reads)).map(|it| it.column).collect())
     }
 
     /// Those of the query itself.

@@ -6,6 +6,7 @@
 mod boundary;
 mod call;
 mod definition;
+mod erasure;
 mod expression;
 mod from;
 mod governance;

@@ -166,6 +166,25 @@ impl Plan {
         }
     }
 
+    /// Whether the values in this column of `source` can decide which rows the answer has, or in which order or groups.
+    pub fn is_decided_by(&self, source: &Source, column: ColumnId) -> bool {
+        let slot = source.slots.start + column.index();
+        let reads = |formula: &Formula| source.slots.contains(&slot) && !formula.reads_only(&|own| own != slot);
+        let is_in_aggregate = |it: &Aggregate| reads(&it.argument) || reads(&it.filter);
+        let joins = || self.sources.iter().map(|source| &source.join);
+        let is_in_results = match &self.aggregation {
+            Some(it) => it.keys.iter().any(reads) || it.aggregates.iter().any(is_in_aggregate),
+            // An evaluation may do anything with the rows that it is given.
+            None if self.distinct || self.headings.is_empty() => self.results().any(reads),
+            None => self.order.iter().any(|key| reads(&key.by)),
+        };
+        is_in_results
+            || reads(&self.filter)
+            || self.windows.iter().any(|window| is_in_aggregate(&window.aggregate))
+            || source.join.keys.iter().any(|&(own, _)| own == column)
+            || joins().any(|join| reads(&join.on) || join.keys.iter().any(|&(_, other)| other == slot))
+    }
+
     /// The outputs and the sort keys.
     pub(crate) fn results(&self) -> impl Iterator<Item = &Formula> {
         self.outputs.iter().chain(self.order.iter().map(|key| &key.by))

@@ -3,6 +3,7 @@
 mod annotation;
 mod change;
 mod constraint;
+mod erasure;
 pub mod key;
 mod materialized;
 mod table;
@@ -90,6 +91,7 @@ impl Schema {
             | Definition::MaterializedView { name, .. }
             | Definition::Comment { relation: name, .. } => Ok(name),
         }?;
+        self.check_erasures(name.span)?;
         if Catalogue::encoded_len(self.rules, &self.tables, &self.annotations) > Catalogue::BYTES_MAX {
             return Err(name.span.mistake("the schema has grown too large to send to a phone", "declare less"));
         }

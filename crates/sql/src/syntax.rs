@@ -22,6 +22,7 @@ pub enum Statement {
     Update(Update),
     Delete(Delete),
     Batch(Box<Batch>),
+    Erase(Erase),
     Assert(Expr),
     Grant { key: Expr, name: Expr, proof: Expr, scope: Option<Box<Scope>> },
     AlterKey { key: Expr, scope: Box<Scope> },
@@ -65,6 +66,17 @@ pub struct SchemaStatements {
     pub text: String,
     /// The table and the column of each `SET NOT NULL`.
     pub required_columns: Vec<(Name, Name)>,
+    /// The table and the column of each `SET ERASABLE`, and whether it has a salt.
+    pub erasable_columns: Vec<(Name, Name, bool)>,
+    /// They change the schema too, if a column has no marks yet.
+    pub erasures: Vec<Erase>,
+}
+
+#[derive(Debug)]
+pub struct Erase {
+    pub columns: Vec<Name>,
+    pub table: Name,
+    pub filter: Expr,
 }
 
 #[derive(Debug)]
@@ -503,6 +515,10 @@ pub enum Rule {
     NoUpdate,
     NoUpdateOf(Name),
     NoDelete,
+    Erasable {
+        column: Name,
+        is_salted: bool,
+    },
 }
 
 #[derive(Debug)]

@@ -52,7 +52,7 @@ pub struct File {
 }
 
 /// A pointer to an extent, in the form that is saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Location {
     first_block: u32,
     /// If the top bit is set, the extent is a packed image. The next 12 bits then say where in its first block it begins,
@@ -233,6 +233,11 @@ impl File {
         mem::take(&mut owners.dropped).into_iter().for_each(|pointer| owners.remove(pointer));
         drop(owners);
         self.reuse_discarded(LISTS_FREED_PER_SAVE);
+    }
+
+    /// Whether any list has lost its last owner, and has yet to give up what it owns.
+    pub fn has_lists_to_free(&self) -> bool {
+        !lock(&self.owners).discarded_lists.is_empty()
     }
 
     fn reuse_discarded(&self, lists_max: usize) {

@@ -19,10 +19,12 @@ mod ranking;
 mod recoding;
 mod record;
 mod recovery;
+mod scrub;
 mod superblock;
 mod usage;
 
 pub use recovery::Recovery;
+pub use scrub::ErasedRows;
 pub(crate) use superblock::Recovered;
 pub use usage::Usage;
 
@@ -59,6 +61,7 @@ pub struct Journal {
     cleaner: Cleaner,
     eviction: Eviction,
     recoding: Recoding,
+    scrub: Option<scrub::Scrub>,
     /// The tries of the last save. Holding them keeps their images from being overwritten.
     saved: Vec<Root>,
     usage: Usage,
@@ -81,6 +84,7 @@ impl Journal {
             cleaner: Cleaner::default(),
             eviction: Eviction::default(),
             recoding: Recoding::default(),
+            scrub: None,
             saved: Vec::new(),
             usage: Usage::default(),
             sequence: 0,
@@ -144,6 +148,7 @@ impl Journal {
                 self.log.put(&storage.file, trie, segment)?;
             }
             self.recode(shapes)?;
+            self.scrub_some(shapes)?;
             self.evict(shapes)?;
             self.clean(shapes, self.log.written_bytes() - written_before)
         })?;

@@ -197,6 +197,11 @@ impl Storage {
         self.file.zero_free_space(from, bytes_max)
     }
 
+    /// A cached page of an interior owns the extents below it, and so keeps them from becoming free.
+    pub(crate) fn forget_interior_pages(&self) {
+        self.cache.retain(|(_, part, _), _| *part != Part::InteriorPage);
+    }
+
     /// Writes outside a save, only to free memory.
     pub(crate) fn write_early(&self, bytes: Vec<u8>) -> Result<Extent, StoreError> {
         self.prepare_to_write()?;

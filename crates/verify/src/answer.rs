@@ -9,6 +9,7 @@
 
 mod advice;
 mod budget;
+mod erasures;
 mod explain;
 mod groups;
 mod handover;
@@ -61,6 +62,8 @@ pub struct Answer {
     footprint: Option<ReadSetBuilder>,
     /// Present for a compound query. All else is then about the plan that is being read for it.
     steps: Option<Box<steps::Steps>>,
+    /// It is about the whole query, also if that is compound.
+    erasures: erasures::ErasureCheck,
 }
 
 /// Why an answer was given up. None of these shows a lie, though a server that cuts its pieces badly can cause the first two.
@@ -105,6 +108,8 @@ pub enum AnswerError {
     ColumnsChanged,
     #[error("an enumeration that this query reads as text has gained a label; plan or run the query again")]
     LabelAdded,
+    #[error("a value that this query depends on was erased while it was being answered; run it again")]
+    Erased,
     /// The caller's mistake. It leaves the answer as it was.
     #[error("these findings answer another query than the one that was asked")]
     NotAsked,
@@ -139,6 +144,7 @@ impl Answer {
             own: OwnWrites::default(),
             footprint: None,
             steps: None,
+            erasures: Default::default(),
             plan,
         };
         answer.query = answer.ask();
@@ -180,8 +186,9 @@ impl Answer {
     }
 
     /// Call it with each reply's catalogue, before [`Self::accept`]. The first reply's has every label that the answer can meet,
-    /// since all later replies show the same height.
+    /// since all later replies show the same height. Each also says which columns can have been erased.
     pub fn follow_labels(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
+        self.query.iter().try_for_each(|asked| self.erasures.follow(&self.plan, asked, catalogue))?;
         if self.as_of().is_some() {
             return Ok(());
         } else if self.whole_plan().lacks_labels_of(catalogue) {
@@ -334,10 +341,12 @@ impl Answer {
         self.failure.clone().map_or(Ok(()), Err)
     }
 
-    /// An answer that has failed or paused must not look complete.
+    /// An answer must not look complete if it has failed or paused, or has yet to count erasures.
     fn keep_incomplete(&mut self, asked: Option<Query>) {
         if self.failure.is_some() || self.is_paused() {
             self.query = asked;
+        } else if self.query.is_none() && self.erasures.counting.is_none() {
+            self.query = self.erasures.begin();
         }
     }
 
@@ -349,8 +358,12 @@ impl Answer {
         if self.query.as_ref() != Some(&asked) || self.is_paused() {
             return Err(AnswerError::NotAsked);
         }
-        if self.failure.is_none() {
+        if self.failure.is_none() && self.erasures.counting.is_some() {
+            self.failure = self.count_erasures(pieces).err();
+            self.keep_incomplete(Some(asked));
+        } else if self.failure.is_none() {
             self.as_of = Some(as_of);
+            self.erasures.note_header(header.0);
             self.failure = self.advance(&asked, pieces).err();
             if self.failure.is_none() && self.steps.is_some() {
                 self.failure = self.step(header).err();

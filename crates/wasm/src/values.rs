@@ -81,6 +81,7 @@ pub fn warrant(warrant: &Warrant) -> JsValue {
         ("ageProven", warrant.age_proven.into()),
         ("signers", header.signers().iter().map(|&server| JsValue::from(server)).collect::<Array>().into()),
         ("wireBytes", (warrant.wire_bytes as f64).into()),
+        ("erasures", (warrant.erasures as f64).into()),
         ("server", warrant.server.into()),
         ("failures", failures(&warrant.failures)),
     ])

@@ -49,10 +49,17 @@ impl Watch {
         self.subscription.history().to_string()
     }
 
-    /// Polls at most once. Gives `{height, added, removed}`, or nothing if it is proven that there is no news.
+    /// Polls at most once. Gives `{height, added, removed, erased}`, or nothing if it is proven that there is no news.
     pub async fn next(&mut self, cancelled: Promise) -> Result<JsValue, Thrown> {
         unless(cancelled, self.core.light_client.poll(&mut self.subscription)).await??;
-        let Some(Change { height, added, removed }) = self.subscription.take() else { return Ok(JsValue::UNDEFINED) };
-        Ok(object(&[("height", height.0.into()), ("added", rows::pack(&added)), ("removed", rows::pack(&removed))]))
+        let Some(Change { height, added, removed, erased }) = self.subscription.take() else {
+            return Ok(JsValue::UNDEFINED);
+        };
+        Ok(object(&[
+            ("height", height.0.into()),
+            ("added", rows::pack(&added)),
+            ("removed", rows::pack(&removed)),
+            ("erased", erased.into()),
+        ]))
     }
 }

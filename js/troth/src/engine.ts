@@ -61,7 +61,7 @@ export interface Step {
 
 /** What one poll of a subscription gave, and the height up to which all its changes have now been given. */
 export interface Polled {
-  change?: { height: bigint; added: PackedRows; removed: PackedRows };
+  change?: { height: bigint; added: PackedRows; removed: PackedRows; erased: boolean };
   height: bigint;
 }
 

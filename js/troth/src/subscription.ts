@@ -16,6 +16,8 @@ export interface RowChange<Row> {
   height: bigint;
   added: Row[];
   removed: Row[];
+  /** Set if it erased a value in a column that the query reads. A subscriber that keeps rows must then read them again. */
+  erased?: true;
 }
 
 /** A loop over it throws if no server proves what has happened. Another loop then goes on where that one ended. */
@@ -47,7 +49,7 @@ export async function subscribe<Row>(
       height = polled.height;
       if (!change) continue;
       const [added, removed] = [unpack<Row>(change.added, names), unpack<Row>(change.removed, names)];
-      return { done: false, value: { height: change.height, added, removed } };
+      return { done: false, value: { height: change.height, added, removed, ...(change.erased && { erased: true }) } };
     }
   }
 

@@ -6,8 +6,8 @@ use crate::{
     sql::describe,
 };
 use troth_model::{
-    Catalogue, Change, Column, ColumnId, EpochChange, Era, Hash, Index, Proposal, Quota, RuleKind, SchemaChange,
-    SchemaEdit, Table, TableId, Type, WitnessList, time,
+    Catalogue, Change, Column, ColumnId, EpochChange, Era, Erasability, Erasure, Hash, Index, Proposal, Quota,
+    RuleKind, SchemaChange, SchemaEdit, Table, TableId, Type, WitnessList, time,
 };
 use troth_sql::{quoted_name, spell};
 
@@ -30,6 +30,7 @@ fn change(change: &Change, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<S
     vec![match change {
         Change::Schema(change) => return schema(change, catalogue, later),
         Change::Epoch(change) => return epoch(change),
+        Change::Erase(erasure) => inert(&erase(erasure, catalogue)).into(),
         Change::AddMember { member, key, quota: size } => {
             format!("Admit member {member}, which gets a vote. Its own key is {key}. Its quota is {}.", quota(size))
         }
@@ -64,6 +65,17 @@ fn witnesses(WitnessList { keys, tolerated }: &WitnessList) -> String {
     )
 }
 
+/// Validators accept only an erasure of a table and of columns that exist, and those keep their numbers.
+fn erase(Erasure { table, columns, condition }: &Erasure, catalogue: &Catalogue) -> String {
+    let table = &catalogue.tables()[usize::from(table.0)];
+    format!(
+        "Erase {} from the rows of {} where {}. Those values then read as empty at every height, and nobody can bring them back.",
+        spell::names(table, columns),
+        quoted_name(&table.name),
+        spell::condition(table, condition)
+    )
+}
+
 fn epoch(EpochChange { added, dropped, rules }: &EpochChange) -> Vec<String> {
     let add = |key| {
         format!(
@@ -86,6 +98,9 @@ fn schema(change: &SchemaChange, catalogue: &Catalogue, later: &[SchemaEdit]) ->
         match edit {
             SchemaEdit::CreateTable { id, table } => drop(tables.splice(usize::from(id.0).., [table.clone()])),
             SchemaEdit::AddColumn { table, column } => tables[usize::from(table.0)].columns.push(column.clone()),
+            SchemaEdit::AllowErasure { table, column, erasability } => {
+                let _ = tables[usize::from(table.0)].allow_erasure(*column, *erasability);
+            }
             _ => {}
         }
     }
@@ -102,6 +117,17 @@ fn schema(change: &SchemaChange, catalogue: &Catalogue, later: &[SchemaEdit]) ->
         SchemaEdit::AddLabel { enumeration, label } => {
             vec![format!("Add the label {label:?} to the enumeration {}, for good.", quoted_name(enumeration))]
         }
+        SchemaEdit::AllowErasure { table: id, column, erasability } => vec![format!(
+            "{} {} of {}, for good. No constraint can then rely on it, except a CHECK of it alone.",
+            match erasability {
+                Erasability::ByProposal => "Record erasures beside",
+                Erasability::ByOwner { is_salted: true } =>
+                    "Salt new values, and let each row's owner erase, the column",
+                Erasability::ByOwner { is_salted: false } => "Let each row's owner erase",
+            },
+            quoted_name(&table(id).columns[column.index()].name),
+            quoted_name(&table(id).name),
+        )],
         SchemaEdit::DropIndex { table: id, index } => {
             let index = &table(id).indexes[usize::from(*index)];
             vec![format!(
@@ -158,7 +184,11 @@ fn tables_before(later: &[SchemaEdit], catalogue: &Catalogue) -> Vec<Table> {
         match edit {
             SchemaEdit::CreateTable { id, .. } => count = count.min(id.0.into()),
             SchemaEdit::AddColumn { table, column } => {
-                tables[usize::from(table.0)].columns.retain(|other| other.name != column.name);
+                // Any marks and salts after it are later still.
+                let table = &mut tables[usize::from(table.0)];
+                let Some(added) = table.column(&column.name) else { continue };
+                table.columns.truncate(added.index());
+                table.roles.retain(|(column, _)| *column < Some(added));
             }
             SchemaEdit::AddLabel { enumeration, label } => {
                 for column in tables.iter_mut().flat_map(|table| &mut table.columns) {

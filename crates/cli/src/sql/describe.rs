@@ -7,7 +7,7 @@ use troth_sql::spell::{self, names};
 
 pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
     let row = |table: &Table| {
-        let columns: Vec<_> = table.declared().iter().map(|column| column.name.as_str()).collect();
+        let columns: Vec<_> = table.visible_columns().map(|(_, column)| column.name.as_str()).collect();
         [table.name.clone(), columns.join(", ")]
     };
     let views = catalogue.annotations().listed_views().map(|view| {
@@ -38,7 +38,7 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
         show::complain("invalid", &format!(r"there is no table {name}; \dt lists them"));
         return Ok(());
     };
-    let rows = table.declared().iter().map(|column| {
+    let rows = table.visible_columns().map(|(_, column)| {
         let default = spell::default(column).unwrap_or_default();
         let kind = match &column.kind {
             troth_model::Type::Enum { name, labels } => format!("{name} ({})", labels.join(", ")),
@@ -56,6 +56,15 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
     let views = table.materialized_views().filter(|(_, view)| view.is_ready());
     list("Materialized views", views.map(|(_, view)| format!("{} ({})", view.name, key(table, view))))?;
     list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables()))))?;
+    let erasable = table.erasable_columns().map(|it| {
+        let who = if table.is_erasable_by_owner(it.column) { "by its owner" } else { "by a proposal" };
+        format!(
+            "{} ({who}, {} a salt)",
+            table.columns[it.column.index()].name,
+            if it.salt.is_some() { "with" } else { "without" }
+        )
+    });
+    list("Erasable", erasable)?;
     let building = table.indexes.iter().filter(|index| !index.is_ready() && !index.is_dropped());
     let building = building.map(|index| format!("{} ({}){}", index.name, key(table, index), condition(table, index)));
     let unchecked =

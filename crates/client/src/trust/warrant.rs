@@ -64,6 +64,8 @@ pub struct Warrant {
     pub with_reading: bool,
     /// How many of their bytes showed that the last header seen before is in this history.
     pub lineage_bytes: u64,
+    /// See [`troth_verify::Answer::erasures`].
+    pub erasures: u64,
     /// Who sent the last of them. Caches are numbered after the servers.
     pub server: usize,
     /// The servers that lied or failed on the way, each once.

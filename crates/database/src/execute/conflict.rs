@@ -5,10 +5,10 @@
 use super::{Failure, tables::Tables};
 use crate::choose::Sought;
 use troth_model::{
-    Cell, ColumnId, Era, Height, Reads, Reason, TableId, Version,
+    Cell, ColumnId, Condition, Era, Height, Range, Reads, Reason, TableId, Version,
     reason::{Columns, Name},
     row,
-    system::headers,
+    system::{erasures, headers},
 };
 
 /// Others' writes are to blame for a transaction's lack of work if they have taken over one part in so many of its limit.
@@ -18,7 +18,7 @@ pub fn check(tables: &mut Tables, Reads { height, ranges }: &Reads) -> Result<()
     if *height >= tables.version().height() {
         return Err(Failure::Rejected(Reason::FutureRead { height: *height }));
     }
-    for range in ranges {
+    for range in ranges.iter().chain(&erasures_in(tables, ranges)) {
         for era in [Era::Live, Era::History] {
             let (search, mut has_met_later) = (tables.search(range.table, era, Sought::Conflict(range))?, false);
             let before = search.work.done();
@@ -32,6 +32,16 @@ pub fn check(tables: &mut Tables, Reads { height, ranges }: &Reads) -> Result<()
         }
     }
     Ok(())
+}
+
+/// An erasure makes no new version, so a reader of an erasable table also counts as having read its erasures. It could
+/// otherwise write an erased value back.
+fn erasures_in(tables: &Tables, ranges: &[Range]) -> Option<Range> {
+    let is_erasable = |id: &TableId| tables.table(*id).is_ok_and(|table| table.erasable_columns().next().is_some());
+    let ids =
+        Vec::from_iter(ranges.iter().map(|range| range.table).filter(is_erasable).map(|id| i64::from(id.0).into()));
+    let table = tables.schema().erasures.filter(|_| !ids.is_empty())?;
+    Some(Range { table, condition: Condition::among(erasures::TABLE_ID, ids), last: None })
 }
 
 /// A transaction that others' writes have left short of work may well commit if it begins again, so it is aborted.

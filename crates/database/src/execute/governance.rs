@@ -4,7 +4,7 @@
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
 use super::{
-    Failure, Signer, capacity, jobs, keys, members, notices, servers, sites, tables::Tables, votes, witnesses,
+    Failure, Signer, capacity, erase, jobs, keys, members, notices, servers, sites, tables::Tables, votes, witnesses,
 };
 use crate::{State, price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
@@ -61,6 +61,9 @@ pub fn run(
             members::check(tables, ids, changes, tables.version(), Some(signer.member))?;
             let catalogue = catalogue_after(tables, changes)?;
             capacity::check(tables, changes, tables.version(), catalogue.as_ref())?;
+            for erasure in changes.iter().filter_map(Change::erasure) {
+                erase::check_proposed(tables, erasure, catalogue.as_ref())?;
+            }
             changes.iter().filter_map(Change::epoch).try_for_each(|change| servers::propose(tables, change))?;
             sites::check(tables, changes, tables.version())?;
             witnesses::check(tables, changes, tables.version())?;
@@ -156,6 +159,10 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
         return Err(Failure::Rejected(Reason::TooFewApprovals { found, needed }));
     }
 
+    let erasures = proposal.changes.iter().filter_map(Change::erasure);
+    let erasures =
+        erasures.map(|it| erase::enact(tables, id, it, catalogue.as_ref())).collect::<Result<Vec<_>, _>>()?;
+
     let epoch_plan = notices::plan(tables, id, &proposal.changes, members::since(&row)?, &mut catalogue)?;
     if let Some(next) = epoch_plan.next_epoch().or(tables.next_epoch.as_ref()) {
         let newest = catalogue.as_ref().or(tables.next_catalogue.as_ref());
@@ -178,6 +185,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     tables.add(ids.proposals, &row)?;
     // Nothing can reject the transaction from here on, so this needs no undoing.
     epoch_plan.carry_out(tables)?;
+    tables.enacted_erasures.extend(erasures);
     if catalogue.is_some() {
         tables.next_catalogue = catalogue;
     }

@@ -1,7 +1,7 @@
 //! One transaction's statements. A write takes some rows out and puts some in, and the rules are checked on both.
 
 use super::{
-    Failure, Signer, claims, conflict, generate, governance, keys,
+    Failure, Signer, claims, conflict, erase, generate, governance, keys,
     references::{Cascade, References},
     reserved, rules,
     tables::Tables,
@@ -24,12 +24,17 @@ pub fn run(
     signer: Signer,
     scope: Option<&KeyScope>,
     signed: &SignedTransaction,
-    Transaction { reads, statements, .. }: &Transaction,
+    Transaction { reads, statements, salt, .. }: &Transaction,
 ) -> Result<Option<Hash>, Failure> {
     if statements.len() > 1
         && let Some(reason) = statements.iter().find_map(reason_to_stand_alone)
     {
         return Err(Failure::Rejected(reason));
+    }
+    // A write beside an erasure could move the value out of its reach.
+    let erasures = statements.iter().filter(|statement| matches!(statement, Statement::Erase(_))).count();
+    if (1..statements.len()).contains(&erasures) {
+        return Err(Failure::Rejected(Reason::InvalidErasure));
     }
     tables.generators.transaction = signed.id().hash;
     reads.iter().try_for_each(|reads| conflict::check(tables, reads))?;
@@ -41,6 +46,7 @@ pub fn run(
         signer,
         scope,
         signed,
+        salts: erase::Salts::new(*salt),
         proposal: None,
         read_height: reads.as_ref().map(|reads| reads.height),
     };
@@ -70,6 +76,7 @@ struct Run<'t, 'a> {
     signed: &'t SignedTransaction,
     read_height: Option<Height>,
     proposal: Option<Hash>,
+    salts: erase::Salts,
 }
 
 impl<'a> Run<'_, 'a> {
@@ -90,7 +97,7 @@ impl<'a> Run<'_, 'a> {
                 })?;
                 let new =
                     rows.iter().map(|values| inserted(rules, table, since, values)).collect::<Result<Vec<_>, _>>();
-                self.replace(*id, &[], &new.map_err(Failure::Rejected)?)
+                self.write(*id, None, &[], new.map_err(Failure::Rejected)?)
             }
             Statement::Update { table: id, set, condition } => {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
@@ -100,7 +107,7 @@ impl<'a> Run<'_, 'a> {
                 let now = self.tables.now().filter(|_| set.iter().any(|(_, value)| value.mentions(ColumnId::NOW)));
                 let new =
                     old.iter().map(|bytes| updated(table, since, now, set, bytes)).collect::<Result<Vec<_>, _>>()?;
-                self.replace(*id, &old, &new)
+                self.write(*id, Some(set), &old, new)
             }
             Statement::Delete { table: id, condition } => {
                 let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
@@ -115,6 +122,7 @@ impl<'a> Run<'_, 'a> {
             &Statement::ReserveIds { table, column, count } => {
                 reserved::reserve_ids(self.tables, self.signer.member, GeneratedColumn { table, column }, count)
             }
+            Statement::Erase(erasure) => erase::by_owner(self.tables, self.signer, self.signed.signer(), erasure),
             Statement::Guard(guard) => claims::check_guard(self.tables, guard),
             Statement::Authorise { key, name, proof } => keys::authorise(self.tables, self.signer, key, name, proof),
             Statement::SetScope { key, scope } => keys::set_scope(self.tables, self.signer, key, scope),
@@ -179,6 +187,24 @@ impl<'a> Run<'_, 'a> {
             false => Statement::Delete { table, condition },
         };
         self.scope.and_then(|scope| scope.refusal(&write, &self.tables.schema().catalogue)).map_or(Ok(()), Err)
+    }
+
+    /// Like [`Self::replace`], for the `new` rows of an INSERT, or of an UPDATE with this `set`.
+    fn write(
+        &mut self,
+        id: TableId,
+        set: Option<&[(ColumnId, Expression)]>,
+        old: &[Arc<[u8]>],
+        new: Vec<Cells>,
+    ) -> Result<(), Failure> {
+        let table = self.tables.table(id)?;
+        if table.roles.is_empty() {
+            return self.replace(id, old, &new);
+        }
+        let salts = self.salts.draw(self.tables, table, new.len())?;
+        let mut new = Vec::from_iter(new.iter().map(|row| Cells::from_slice(row)));
+        erase::fill_companions(table, set, &salts, &mut new)?;
+        self.replace(id, old, &new)
     }
 
     /// All go out before any comes in, and rules between rows are checked last, so the order of rows does not matter:

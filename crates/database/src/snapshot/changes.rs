@@ -3,7 +3,7 @@
 use super::IndexRange;
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Era, Height, Malformed, Version,
+    Cell, ColumnId, Era, Height, Malformed, Table, Timestamp, Version,
     row::{self, Cells},
     wire::Reader,
 };
@@ -17,6 +17,10 @@ const VERSION_BYTES: usize = size_of::<i64>();
 pub struct Changes {
     live: Vec<Change>,
     history: Vec<Change>,
+    /// The date of the newest erasure that the rows show.
+    pub erased_at: Timestamp,
+    /// Whether erasures may have moved rows of the index, so that a key to delete can be free and one to insert can be taken.
+    pub may_have_moved: bool,
 }
 
 impl Changes {
@@ -55,7 +59,33 @@ impl Changes {
         for list in [&mut changes.live, &mut changes.history] {
             list.sort_by(|one, other| (&one.0, one.1.is_some()).cmp(&(&other.0, other.1.is_some())));
         }
+        changes.may_have_moved = shape.table.erasure_reorders(shape.index());
+        changes.note_erasures(&shape.table)?;
         Ok(changes)
+    }
+
+    fn note_erasures(&mut self, table: &Table) -> Result<(), Malformed> {
+        let marks = Vec::from_iter(table.erasable_columns().map(|column| column.erased_at));
+        let rows = self.live.iter().chain(&self.history).filter_map(|(_, row)| row.as_ref());
+        for bytes in rows.filter(|_| !marks.is_empty()) {
+            let row = row::decode(table, bytes)?;
+            let dates = marks.iter().filter_map(|&column| row::cell(&row, column).int());
+            self.erased_at = dates.map(|date| Timestamp(date as u64)).fold(self.erased_at, Timestamp::max);
+        }
+        Ok(())
+    }
+
+    /// Drops the marks that a later erasure has put into columns which the copy's `table` does not have yet.
+    pub fn fit_to(&mut self, table: &Table) -> Result<(), Malformed> {
+        for bytes in self.live.iter_mut().chain(&mut self.history).filter_map(|(_, row)| row.as_mut()) {
+            let fitted = {
+                let mut cells = Cells::new();
+                let beyond = row::read_columns(&table.columns, &mut Reader(bytes), &mut cells)?;
+                (beyond != 0).then(|| row::encode(&cells))
+            };
+            fitted.into_iter().for_each(|fitted| *bytes = fitted.into());
+        }
+        Ok(())
     }
 
     /// How many rows they add.
@@ -89,7 +119,18 @@ impl Changes {
         }
         let tries = [(live, self.live), (history, self.history)];
         for (((mut trie, changes), root), shape) in tries.into_iter().zip(roots).zip(shapes) {
-            changes.into_iter().for_each(|(key, row)| trie.set(key, row));
+            for (key, row) in changes {
+                if self.may_have_moved && range.after.is_some() {
+                    // The index is derived again if this has gone wrong, so all that matters is to keep the trie sound.
+                    if trie.get(&key)?.is_some() {
+                        trie.set(&key, None);
+                    }
+                    if row.is_none() {
+                        continue;
+                    }
+                }
+                trie.set(key, row);
+            }
             let new = trie.finish()?.0;
             // Operators keep room for a copy by the size of the original, which is packed.
             new.pack_since(root, shape, storage)?;

@@ -227,6 +227,9 @@ impl Catalogue {
         if tables.iter().flat_map(Table::all_rules).any(|rule| rule.kind.is_newer_than(rules)) {
             return Err(Malformed("catalogue: it has a constraint that is newer than its rules").into());
         }
+        if tables.iter().any(|table| !table.roles.is_empty()) && !are_erasures_sound(rules, &tables) {
+            return Err(Malformed("catalogue: it has a column that cannot be erased as it says").into());
+        }
         let annotations = Annotations::read(&mut reader, rules)?;
         reader.finish()?;
         Ok(Self {
@@ -316,6 +319,14 @@ impl Catalogue {
         let place = self.creation_order.iter().position(|&index| index == (trie.table, trie.index));
         2 * place.expect("the index exists") + trie.era as usize
     }
+}
+
+/// It stays a function so that crates/wasm/deferred.txt can name it.
+#[inline(never)]
+fn are_erasures_sound(rules: &Rules, tables: &[Table]) -> bool {
+    tables.iter().all(Table::has_sound_erasure_roles)
+        && (rules.has_erasure || tables.iter().all(|table| table.erasable_columns().next().is_none()))
+        && Table::erasure_against_rule(tables).is_none()
 }
 
 fn widths(tables: &[Table]) -> Vec<usize> {

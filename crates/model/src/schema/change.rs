@@ -6,8 +6,8 @@
 
 use super::declarable::{can_gain_index, can_gain_rule, can_gain_view, is_declarable, is_declarable_column};
 use crate::{
-    Binding, Catalogue, Column, DeclaredView, Hash, Index, IndexState, Reason, Rule, RuleKind, Table, TableId, Type,
-    Value, View, reason::Name, system, wire,
+    Binding, Catalogue, Column, ColumnId, DeclaredView, Erasability, Hash, Index, IndexState, Reason, Rule, RuleKind,
+    Table, TableId, Type, Value, View, reason::Name, system, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
@@ -71,6 +71,12 @@ pub enum SchemaEdit {
         table: TableId,
         index: u8,
     } = 145,
+    /// It appends the companions that the column lacks, which are NULL in every row that exists.
+    AllowErasure {
+        table: TableId,
+        column: ColumnId,
+        erasability: Erasability,
+    } = 224,
 }
 
 /// A table is encoded without the conditions of its indexes, so those follow it.
@@ -177,6 +183,12 @@ impl SchemaChange {
                     view.state = IndexState::Dropped;
                     annotations.drop_view(&view.name);
                 }
+                SchemaEdit::AllowErasure { table, column, erasability } => {
+                    let table = declared(&mut tables, *table).filter(|_| catalogue.rules().has_erasure);
+                    if !table.is_some_and(|table| table.allow_erasure(*column, *erasability)) {
+                        return Err(invalid());
+                    }
+                }
             }
         }
         // Tables may refer to each other, so they are checked once all are there.
@@ -190,6 +202,10 @@ impl SchemaChange {
             if !is_sound {
                 return Err(Reason::InvalidSchemaEdit { number });
             }
+        }
+        if let Some((table, column, rule)) = Table::erasure_against_rule(&tables) {
+            let (table, column) = (Name::new(&table.name), Name::new(&table.columns[column.index()].name));
+            return Err(Reason::ErasureAgainstRule { table, column, rule: Name::new(&rule.name) });
         }
         check_new_names(catalogue.tables(), &tables)?;
         if let Some(view) = tables.iter().find_map(|table| annotations.view(&table.name)) {

@@ -168,7 +168,7 @@ fn is_declarable_check(derived: &[Derived], condition: &Condition, table: &Table
 
 /// Whether it mentions only `columns`, and compares only like with like. Any other condition would mislead those who approve
 /// it: a boolean that must differ from 2 would be shown as one that must differ from true.
-fn is_well_typed(condition: &Condition, columns: &[Column]) -> bool {
+pub(super) fn is_well_typed(condition: &Condition, columns: &[Column]) -> bool {
     let kind = |column: &ColumnId| columns.get(column.index()).map(|column| &column.kind);
     match condition {
         Condition::And(parts) | Condition::Or(parts) => parts.iter().all(|part| is_well_typed(part, columns)),

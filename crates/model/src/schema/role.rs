@@ -10,6 +10,24 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub enum Role {
     /// The object has been dropped. It keeps its place, so that its id is never given to another.
     Dropped = 80,
+    /// A row's owner may erase the column.
+    Erasable = 224,
+    /// The column holds the date at which that one was erased.
+    ErasedAt(ColumnId) = 225,
+    /// The column holds the member that erased that one.
+    ErasedBy(ColumnId) = 226,
+    /// The column holds that one's salt.
+    SaltOf(ColumnId) = 227,
+}
+
+impl Role {
+    /// The column that a mark or a salt belongs to.
+    pub fn subject(self) -> Option<ColumnId> {
+        match self {
+            Self::ErasedAt(column) | Self::ErasedBy(column) | Self::SaltOf(column) => Some(column),
+            _ => None,
+        }
+    }
 }
 
 impl Table {
@@ -20,7 +38,7 @@ impl Table {
 
     /// Whether a change of the catalogue may lead from the names and roles of the `old` table to those of this one.
     pub(super) fn may_be_marked_after(&self, old: &Self) -> bool {
-        let may_have = |&(column, Role::Dropped): &(Option<ColumnId>, Role)| {
+        let may_have = |&(column, _): &(Option<ColumnId>, Role)| {
             column.is_none_or(|column| {
                 (ColumnId::HIDDEN..self.columns.len()).contains(&column.index()) && !self.primary_key.contains(&column)
             })

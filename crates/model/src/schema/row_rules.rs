@@ -3,8 +3,8 @@
 //! The reasons given here end up in receipts, under the state root.
 
 use crate::{
-    Cell, Column, ColumnId, Condition, Derived, Expression, Reason, Rule, RuleKind, Table, Timestamp, Type, Undefined,
-    Value,
+    Cell, Column, ColumnId, Condition, Derived, ErasableColumn, Expression, Reason, Rule, RuleKind, Table, Timestamp,
+    Type, Undefined, Value,
     reason::{Columns, Constraint, Name},
     row::{self, Cells},
 };
@@ -25,6 +25,14 @@ pub fn may_update(table: &Table, set: &[(ColumnId, Expression)]) -> Result<(), R
         RuleKind::NoUpdateOf(column) => is_set[column.index()],
         _ => false,
     })
+}
+
+/// Only validators write marks and salts. `is_given` says whether a write has a value for a column.
+pub fn gives_no_companion(table: &Table, is_given: impl Fn(ColumnId) -> bool) -> Result<(), Reason> {
+    match table.erasable_columns().flat_map(|erasable| erasable.cells().skip(1)).find(|&column| is_given(column)) {
+        Some(column) => Err(Reason::UnsettableColumn { table: Name::new(&table.name), number: column.0 }),
+        None => Ok(()),
+    }
 }
 
 pub fn may_delete(table: &Table) -> Result<(), Reason> {
@@ -65,8 +73,11 @@ pub fn fits_columns(table: &Table, row: &[Cell]) -> Result<(), Reason> {
 pub fn meets(table: &Table, rule: &Rule, row: &[Cell], now: Option<Timestamp>) -> Result<(), Reason> {
     let constraint = || Constraint::new(table, &rule.name);
     let key = || Columns::new(table, &table.primary_key, row);
+    // A CHECK that reads an erasable column reads no other, and speaks of a value that is gone.
+    let is_erased = |it: ErasableColumn| rule.kind.reads(it.column) && row::cell(row, it.erased_at) != Cell::Null;
     match is_met_by(&rule.kind, row, now) {
         Ok(true) => Ok(()),
+        _ if table.erasable_columns().any(is_erased) => Ok(()),
         Ok(false) => Err(Reason::CheckViolation { rule: constraint(), key: key() }),
         Err(why) => Err(Reason::UndefinedConstraint { rule: constraint(), key: key(), is_group: false, why }),
     }

@@ -165,6 +165,55 @@ pub mod id_ranges {
     }
 }
 
+/// One row for each cell that has been erased in one version of a row.
+pub mod erasures {
+    use crate::{Cell, Column, ColumnId, Table, Type, row};
+    use std::time::Duration;
+    pub const NAME: &str = "troth_erasures";
+    pub const TABLE_ID: ColumnId = ColumnId(2);
+    pub const COLUMN_ID: ColumnId = ColumnId(3);
+    /// It counts all the network's erasures, from 1.
+    pub const NUMBER: ColumnId = ColumnId(4);
+    /// The erased version as an encoded row, with only its `_since` and its primary key.
+    pub const VERSION: ColumnId = ColumnId(7);
+    pub const AT: ColumnId = ColumnId(8);
+    /// NULL for a proposal.
+    pub const MEMBER: ColumnId = ColumnId(9);
+    /// When the window opened in which an owner erased the cell. NULL for a proposal.
+    pub const WINDOW: ColumnId = ColumnId(11);
+
+    /// Owners may erase for this long after one of them has opened a window.
+    pub const WINDOW_LENGTH: Duration = Duration::from_secs(60);
+    /// A window opens at most this often. A state sync can end only while nothing is being erased, which no member may prevent.
+    pub const WINDOW_PERIOD: Duration = Duration::from_secs(600);
+
+    /// What [`VERSION`] holds for this `row` of `table`.
+    pub fn version_of(table: &Table, row: &[Cell]) -> Vec<u8> {
+        let mut cells = row::Cells::from_elem(Cell::Null, row.len());
+        table.primary_key.iter().chain([&ColumnId::SINCE]).for_each(|id| cells[id.index()] = row[id.index()]);
+        row::encode(&cells)
+    }
+
+    pub(super) fn table() -> Table {
+        let word = |name| Column::required(name, Type::Text { chars_max: None });
+        let columns = [
+            Column::required("table_id", Type::Integer),
+            Column::required("column_id", Type::Integer),
+            Column::required("number", Type::Integer),
+            word("table_name"),
+            word("column_name"),
+            Column::required("version", Type::Bytes),
+            Column::required("at", Type::NOW),
+            Column::optional("member", Type::Integer),
+            Column::optional("proposal", Type::Bytes),
+            Column::optional("window_opened_at", Type::NOW),
+        ];
+        let mut table = super::table("erasures", columns);
+        table.set_primary_key(&[TABLE_ID, COLUMN_ID, NUMBER], &[AT, WINDOW]);
+        table
+    }
+}
+
 /// One row for each present member. A dropped member's row is in the history.
 pub mod members {
     use crate::ColumnId;
@@ -338,6 +387,9 @@ pub(super) fn add_newer(tables: &mut Vec<Table>, rules: &Rules) {
     }
     if rules.has_reserved_values && tables.iter().all(|table| table.name != id_ranges::NAME) {
         tables.push(id_ranges::table());
+    }
+    if rules.has_erasure && tables.iter().all(|table| table.name != erasures::NAME) {
+        tables.push(erasures::table());
     }
 }
 

@@ -5,8 +5,8 @@
 //! network and of the whole proposal, so an approval of the id is an approval of exactly those changes on that network.
 
 use crate::{
-    Announcement, Capacity, Domain, EpochChange, Hash, PublicKey, Quota, Reason, Rules, SchemaChange, SchemaEdit,
-    SecretKey, Signature, Site, WitnessList, digest, wire,
+    Announcement, Capacity, Domain, EpochChange, Erasure, Hash, PublicKey, Quota, Reason, Rules, SchemaChange,
+    SchemaEdit, SecretKey, Signature, Site, WitnessList, digest, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, time::Duration};
@@ -73,6 +73,8 @@ pub enum Change {
     SetWitnesses(WitnessList) = 120,
     /// The server must be a validator, or a candidate.
     SetSite(Site) = 136,
+    /// It takes effect at the end of its block, after any change of the schema, which can give the columns their marks.
+    Erase(Erasure) = 224,
 }
 
 /// What the members approve, as the network stores it.
@@ -182,6 +184,10 @@ impl Change {
         if let Self::Epoch(change) = self { Some(change) } else { None }
     }
 
+    pub fn erasure(&self) -> Option<&Erasure> {
+        if let Self::Erase(erasure) = self { Some(erasure) } else { None }
+    }
+
     pub fn notice(&self) -> Option<u16> {
         if let Self::Notice { seconds } = self { Some(*seconds) } else { None }
     }
@@ -206,6 +212,7 @@ impl Change {
             | Self::SetCapacity(_)
             | Self::SetSite(_)
             | Self::SetWitnesses(_)
+            | Self::Erase(_)
             | Self::Notice { .. } => 1,
             Self::Schema(change) => change.edits.len(),
             Self::Epoch(change) => change.added.len() + change.dropped.len() + usize::from(change.rules.is_some()),

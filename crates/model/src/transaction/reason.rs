@@ -222,6 +222,18 @@ pub enum Reason {
     InvalidSite { limit: u32 } = 136,
     #[error("the site of the server {key} has changed since this was proposed; propose it again")]
     SiteHasChanged { key: PublicKey } = 137,
+
+    #[error("{table}.{column} is not declared ERASABLE, so only a proposal can erase it")]
+    NotErasable { table: Name, column: Name } = 224,
+    /// `opens_at` is in seconds since 1970.
+    #[error("owners may erase during one minute in ten; send this again from {}", time::format(*.opens_at))]
+    ErasureWindowClosed { opens_at: i64 } = 225,
+    #[error(
+        "an ERASE names columns of text or bytes, chooses its rows by other columns, and shares a transaction only with others"
+    )]
+    InvalidErasure = 226,
+    #[error("{table}.{column} cannot both be erased and be relied on by the constraint {rule}")]
+    ErasureAgainstRule { table: Name, column: Name, rule: Name } = 227,
 }
 
 impl Reason {
@@ -265,6 +277,8 @@ impl Reason {
             | Self::UndefinedValue { table, .. }
             | Self::UndefinedCondition { table, .. }
             | Self::WriteOutOfScope { table, .. }
+            | Self::NotErasable { table, .. }
+            | Self::ErasureAgainstRule { table, .. }
             | Self::NulInText { table, .. } => Some(table),
             _ => self.constraint().map(|rule| &rule.table),
         }

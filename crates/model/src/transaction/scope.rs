@@ -23,10 +23,14 @@ pub struct Privilege {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::Display)]
 #[strum(serialize_all = "UPPERCASE")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum WriteKind {
-    Insert,
-    Update,
-    Delete,
+    Insert = 0,
+    Update = 1,
+    Delete = 2,
+    /// A staff key may erase only if its scope lists this.
+    Erase = 224,
 }
 
 impl KeyScope {
@@ -58,6 +62,7 @@ impl KeyScope {
             Statement::Delete { table, .. } => (&[WriteKind::Delete], *table),
             Statement::Upsert(upsert) if upsert.set.is_empty() => (&[WriteKind::Insert], upsert.table),
             Statement::Upsert(upsert) => (&[WriteKind::Insert, WriteKind::Update], upsert.table),
+            Statement::Erase(erasure) => (&[WriteKind::Erase], erasure.table),
             Statement::Guard(_) => return None,
             _ => return Some(Reason::StatementOutOfScope),
         };

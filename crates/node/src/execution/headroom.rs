@@ -13,7 +13,7 @@ use troth_trie::{Store, StoreError, Usage};
 
 use crate::{
     Limits,
-    metrics::{EXCESS_MEMORY_BYTES, INTERIOR_BYTES, LENT_BYTES, TAIL_BYTES},
+    metrics::{EXCESS_MEMORY_BYTES, INTERIOR_BYTES, LENT_BYTES, TAIL_BYTES, UNSCRUBBED_ERASURES},
 };
 
 /// While memory is short, each save evicts one part in so many. That share of the memory stays for the busiest tails.
@@ -32,6 +32,7 @@ static WARNED_AT: Mutex<Option<Instant>> = Mutex::new(None);
 /// Opens a database whose loan counts as repaid only once the process really leaves the whole reserve free.
 pub fn open_database(store: Arc<dyn Store>, limits: &Limits) -> Result<(Database, State), StoreError> {
     let (database, saved) = Database::open(store, limits.memory_budget())?;
+    database.scrub_after(Duration::from_secs(limits.scrub_after_s.into()));
     let repaid = Limits { lent_bytes: 0, ..*limits };
     database.on_recall(move || {
         give_back_all();
@@ -46,6 +47,7 @@ pub fn open_database(store: Arc<dyn Store>, limits: &Limits) -> Result<(Database
 
 /// Call it before each save. Tails are the cheapest part to give up, so the interiors follow only when few tails are left.
 pub fn make_headroom(database: &Database, limits: &Limits) {
+    UNSCRUBBED_ERASURES.set(database.unscrubbed_erasures() as i64);
     let usage = database.usage();
     let limits = &Limits { lent_bytes: database.lent_bytes(), ..*limits };
     let excess_bytes = excess_bytes(limits);

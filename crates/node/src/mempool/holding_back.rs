@@ -50,7 +50,10 @@ pub(super) fn may_only_govern(held_back: &BTreeSet<i64>, signer: Signer) -> bool
 pub(super) fn only_governs(transaction: &SignedTransaction) -> bool {
     let writes_rows = |statement: &Statement| {
         statement.written_table().is_some()
-            || matches!(statement, Statement::ReserveIds { .. } | Statement::Govern(Governance::AdvanceJob))
+            || matches!(
+                statement,
+                Statement::Erase(_) | Statement::ReserveIds { .. } | Statement::Govern(Governance::AdvanceJob)
+            )
     };
     transaction.bytes().len() <= EXEMPT_BYTES_MAX && !transaction.transaction().statements.iter().any(writes_rows)
 }

@@ -102,7 +102,7 @@ impl Local<'_> {
         let (tables, indexes, constraints) =
             (objects.tables.iter(), objects.indexes.iter(), objects.constraints.iter());
         let columns = objects.relations().flat_map(|(oid, table)| {
-            table.declared().iter().zip(1i64..).map(move |(column, n)| (oid, table, column, n))
+            table.visible_columns().map(move |(id, column)| (oid, table, column, i64::from(id.0) - 1))
         });
         let views = objects.views.iter();
         let yes = |truth| if truth { "YES" } else { "NO" };

@@ -2,13 +2,17 @@
 //!
 //! An engine trims only its own log, so each epoch would otherwise leave a day's blocks behind. The log of the epoch before stays,
 //! for validators that have missed its end. No vote is at risk: the vote record alone keeps a server out of earlier epochs.
+//!
+//! Blocks can hold values that have been erased since. So in a network that has had an erasure, the log of an epoch that has ended
+//! stays no longer than its last block would have within one epoch.
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
     time::Duration,
 };
-use troth_node::Epochs;
+use troth_model::Height;
+use troth_node::{Epochs, Service};
 
 /// By then the epoch before has closed its files.
 const DELAY: Duration = Duration::from_secs(10);
@@ -23,6 +27,27 @@ pub async fn keep_deleting(log: PathBuf, epochs: Epochs) {
             tracing::warn!("the log of an earlier epoch cannot be deleted: {cause}");
         }
         epochs.ended(epoch).await;
+    }
+}
+
+/// Deletes each log whose epoch ended over `blocks_kept` blocks ago, once the network has had an erasure. A validator that has
+/// left runs this too.
+pub async fn keep_deleting_erased(log: PathBuf, service: Service, blocks_kept: Option<u64>) {
+    let Some(blocks_kept) = blocks_kept else { return };
+    loop {
+        tokio::time::sleep(DELAY).await;
+        let (Ok(newest), log) = (service.states.certified(), log.clone()) else { continue };
+        if newest.header.epoch == 0 {
+            continue;
+        }
+        let delete = move || {
+            let height = Height(newest.header.height.0.saturating_sub(blocks_kept));
+            let oldest_kept = if newest.state.erasures()? > 0 { newest.state.past_header(height)? } else { None };
+            Ok(oldest_kept.filter(|_| log.exists()).map_or(Ok(()), |header| delete_before(&log, header.epoch)))
+        };
+        if let Ok(Err(cause)) = crate::host::blocking::spawn(delete).await {
+            tracing::warn!("the log of an earlier epoch, which may hold erased values, cannot be deleted: {cause}");
+        }
     }
 }
 

@@ -259,7 +259,7 @@ async fn prepare(
             let progress = Progress::default();
             let lower = tokio::select! {
                 biased;
-                snapshot = plan.download(peers, &work, limits, &progress) => break snapshot,
+                done = plan.download_past_erasures(peers, (founding, own, liars_max), &work, limits, &progress) => break done,
                 lower = plan::lower_anchor(peers, founding, least, plan.header.height, &progress.entries) => lower,
             };
             plan = Plan::at_or_below(
@@ -275,9 +275,9 @@ async fn prepare(
             plan.save(&work)?;
         }
     };
-    let snapshot = tokio::select! {
+    let (plan, snapshot) = tokio::select! {
         biased;
-        snapshot = download => snapshot?,
+        done = download => done?,
         () = withheld => {
             attempts.interruptions += 1;
             return Ok(None);

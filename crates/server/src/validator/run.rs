@@ -20,6 +20,7 @@ use crate::{
     membership::roster::{HEARING_TIME, Roster},
     mirror::Following,
     p2p::peers::{self, PeerList},
+    recovery::old_logs,
     recovery::state_sync::{self, fast_catch_up, ownership},
     settings::Settings,
 };
@@ -211,7 +212,8 @@ fn serve(
     };
     let lookout = phones.spawn(lookout.watch(is_fetching));
 
-    phones.spawn(crate::recovery::old_logs::keep_deleting(dir.join(folder::LOG), service.states.epochs.clone()));
+    phones.spawn(old_logs::keep_deleting(dir.join(folder::LOG), service.states.epochs.clone()));
+    phones.spawn(old_logs::keep_deleting_erased(dir.join(folder::LOG), service.clone(), limits.blocks_kept));
     // A newcomer that this folder has never heard of may hold newer data. It must be heard before a second history begins.
     let hearing_time = if voted.lock().allows_second_history() && !is_fetching { HEARING_TIME } else { Duration::ZERO };
     let interruption = async {

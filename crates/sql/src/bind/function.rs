@@ -27,6 +27,7 @@ impl Binder<'_> {
                 };
                 (formula, kind)
             }
+            ("erased_at" | "erased_by", [column]) => self.erasure_mark(name, column)?,
             ("nullif", [value, other]) => self.null_if(value, other)?,
             ("abs" | "round", [number]) => match self.typed(number)? {
                 (number, kind) if name == "abs" && kind.is_number() => {

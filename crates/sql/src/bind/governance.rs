@@ -35,6 +35,10 @@ impl Binder<'_> {
                 let mut changes = others.clone();
                 let change = schema_change(schema, catalogue, self.zone, *span)?;
                 changes.extend((!change.edits.is_empty()).then_some(Change::Schema(change)));
+                for erasure in &schema.erasures {
+                    let binder = Binder { parameters: &[], ..self.blank() };
+                    changes.push(Change::Erase(binder.erase(erasure, catalogue, true)?));
+                }
                 let title = Kind::TEXT.show(self.constant(title, &Kind::TEXT)?).to_string();
                 Proposal::check(&title, &changes).map_err(|reason| {
                     span.mistake(reason.to_string(), "nothing was proposed").of(ErrorKind::InvalidArgument)

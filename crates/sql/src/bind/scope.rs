@@ -18,6 +18,9 @@ impl Binder<'_> {
         let key = self.key(key)?;
         let mut scope = KeyScope::default();
         for (writes, names) in &written.privileges {
+            if writes.contains(&troth_model::WriteKind::Erase) {
+                super::require_erasure(catalogue.rules(), written.span)?;
+            }
             let find = |name| find_stored_table(catalogue, name).map(|(id, _)| Some(id));
             let tables = names.as_ref().map_or(Ok(vec![None]), |names| names.iter().map(find).collect())?;
             let privileges = scope.privileges.get_or_insert_default();

@@ -1,6 +1,6 @@
 //! A SELECT as a plan that is right but plain: every scan takes its whole table. `pushdown` then makes it cheap.
 
-use troth_model::{Catalogue, ColumnId, Height, Moment, Value, Versions};
+use troth_model::{Catalogue, Height, Moment, Value, Versions};
 
 use super::value::column_value;
 use super::{Binder, find_stored_table};
@@ -226,8 +226,8 @@ impl<'a> Binder<'a> {
             }
             Item::Star { table, span } => {
                 for named in self.tables_called(table.as_ref())? {
-                    for (slot, column) in named.slots.clone().zip(&named.table.columns).skip(ColumnId::HIDDEN) {
-                        let (value, kind) = column_value(slot, &column.kind);
+                    for (id, column) in named.table.visible_columns() {
+                        let (value, kind) = column_value(named.slots.start + id.index(), &column.kind);
                         plan.outputs.push(value);
                         plan.headings.push(Heading { name: column.name.clone(), kind });
                     }

@@ -229,16 +229,17 @@ pub fn misfit(kind: &Type) -> ErrorKind {
 pub(super) fn inserted_columns(insert: &Insert, table: &Table) -> Checked<Vec<usize>> {
     Ok(match &insert.columns {
         Some(names) => find_columns(table, names)?.iter().map(|column| column.index() - ColumnId::HIDDEN).collect(),
-        None => (0..table.declared().len()).collect(),
+        None => table.visible_columns().map(|(column, _)| column.index() - ColumnId::HIDDEN).collect(),
     })
 }
 
 /// Without a list of columns, the last ones may be left to their defaults, if the `first` row has left as many.
 pub(super) fn check_width(insert: &Insert, table: &Table, values: usize, first: usize, span: Span) -> Checked<()> {
-    let wanted = insert.columns.as_ref().map_or(table.declared().len().min(first), Vec::len);
+    let visible = table.visible_columns().count();
+    let wanted = insert.columns.as_ref().map_or(visible.min(first), Vec::len);
     if values != wanted {
         let problem = format!("this row has {values} values for {wanted} columns");
-        let kind = if values > table.declared().len() { ErrorKind::TooManyValues } else { ErrorKind::Syntax };
+        let kind = if values > visible { ErrorKind::TooManyValues } else { ErrorKind::Syntax };
         return Err(span.mistake(problem, "give one value for each column").of(kind));
     }
     Ok(())

@@ -4,6 +4,7 @@ use troth_model::{ReferentialAction, ReferentialActions};
 use winnow::Parser;
 use winnow::combinator::{alt, not, opt, preceded, repeat};
 
+use super::erasure::set_erasable;
 use super::expression::{sum, type_name, value};
 use super::query::{order, query};
 use super::token::Kind;
@@ -85,6 +86,8 @@ fn alteration(input: &mut Input, table: &Name, statements: &mut SchemaStatements
         let constraints = repeat(0.., |input: &mut Input| constraint(input, Some(&name))).parse_next(input)?;
         let column = ColumnDefinition { name, of_type };
         statements.added_columns.push(AddColumn { table, if_not_exists, column, constraints });
+    } else if let Some((column, is_salted)) = opt(set_erasable).parse_next(input)? {
+        statements.erasable_columns.push((table, column, is_salted));
     } else if let Some((_, _, column, ..)) = opt(required_column).parse_next(input)? {
         statements.required_columns.push((table, column));
     } else {
@@ -103,7 +106,12 @@ fn action(input: &mut Input) -> Parsed<Constraint> {
     let constraint = |input: &mut Input| constraint(input, None);
     let added =
         preceded(symbol("ADD"), need(constraint, "a constraint; a column needs ADD COLUMN in a statement of its own"));
-    alt((new_type, added)).parse_next(input)
+    let erasable = set_erasable.map(|(column, is_salted)| Constraint {
+        name: None,
+        span: column.span,
+        rule: Rule::Erasable { column, is_salted },
+    });
+    alt((erasable, new_type, added)).parse_next(input)
 }
 
 /// `REVOKE UPDATE, DELETE ON t FROM PUBLIC`, or `UPDATE (a, b)` for some columns. Nothing can TRUNCATE a table anyway.

@@ -13,7 +13,7 @@ use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, scr
 use crate::error::ErrorKind;
 use crate::syntax::{Governance, SchemaStatements};
 
-const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, ALTER SERVER, SET RULES, SET NOTICE, SET CAPACITY, SET WITNESSES, DROP WITNESSES, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX, DROP INDEX, CREATE MATERIALIZED VIEW or DROP MATERIALIZED VIEW";
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, ALTER SERVER, SET RULES, SET NOTICE, SET CAPACITY, SET WITNESSES, DROP WITNESSES, ERASE, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX, DROP INDEX, CREATE MATERIALIZED VIEW or DROP MATERIALIZED VIEW";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
@@ -70,6 +70,9 @@ fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochCha
         Ok(Some(change))
     } else if let Some(site) = opt(|input: &mut Input| servers_or_rules(input, epoch)).parse_next(input)? {
         Ok(site.map(Change::SetSite))
+    } else if let Some(erasure) = opt(super::erasure::erase).parse_next(input)? {
+        schema.erasures.push(erasure);
+        Ok(None)
     } else if opt::<_, _, Stop, _>(peek(about_schema)).parse_next(input)?.is_none() {
         unsupported("a proposal cannot do this", &format!("use {CHANGES}"))
     } else {

@@ -20,7 +20,7 @@ pub fn scope(input: &mut Input) -> Parsed<Option<Box<Scope>>> {
     let (mut privileges, mut valid_until, mut quota_percent) = (Vec::new(), None, None);
     loop {
         if eat(input, "for") {
-            let writes = list(need(writes, "INSERT, UPDATE, DELETE or ALL")).parse_next(input)?.concat();
+            let writes = list(need(writes, "INSERT, UPDATE, DELETE, ERASE or ALL")).parse_next(input)?.concat();
             privileges.push((writes, opt(preceded(("on", opt("table")), list(table_name))).parse_next(input)?));
         } else if valid_until.is_none() && eat(input, "valid") {
             valid_until = Some(preceded(symbol("UNTIL"), sum).parse_next(input)?);
@@ -36,7 +36,7 @@ pub fn scope(input: &mut Input) -> Parsed<Option<Box<Scope>>> {
 }
 
 fn writes(input: &mut Input) -> Parsed<Vec<WriteKind>> {
-    use WriteKind::{Delete, Insert, Update};
-    let one = alt(("insert".value(Insert), "update".value(Update), "delete".value(Delete)));
+    use WriteKind::{Delete, Erase, Insert, Update};
+    let one = alt(("insert".value(Insert), "update".value(Update), "delete".value(Delete), "erase".value(Erase)));
     alt((one.map(|write| vec![write]), "all".map(|_| vec![Insert, Update, Delete]))).parse_next(input)
 }

@@ -26,6 +26,7 @@ fn other_than_select(input: &mut Input) -> Parsed<Statement> {
         alt((write, batch)),
         alt((
             preceded("assert", value).map(Statement::Assert),
+            super::erasure::erase.map(Statement::Erase),
             grant,
             alter_key,
             revoke,

@@ -84,6 +84,7 @@ pub fn schema_change(
         schema.require_column(table, column)?;
     }
 
+    edits.extend(schema.allow_erasures(written)?);
     edits.extend(drops);
     for ((id, kept), table) in (0..).map(TableId).zip(&kept).zip(&schema.tables) {
         let (indexes, rules) = (&table.indexes[kept.indexes.len()..], &table.rules[kept.rules.len()..]);

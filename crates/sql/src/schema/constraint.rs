@@ -35,6 +35,10 @@ impl Schema {
             Rule::Nullable(column, true) if table.columns[find_column(table, column)?.index()].nullable => {
                 return Ok(());
             }
+            Rule::Erasable { column, is_salted } => {
+                let erasability = troth_model::Erasability::ByOwner { is_salted: *is_salted };
+                return super::erasure::allow(self.rules, table, column, erasability).map(drop);
+            }
             Rule::Nullable(..) => return Err(span.mistake("this column may not be NULL", "drop NULL")),
             Rule::Default(column, default) => {
                 let column = find_column(table, column)?.index();

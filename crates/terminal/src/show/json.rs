@@ -51,6 +51,7 @@ fn verified(sheet: Sheet, warrant: &Warrant, saved: Option<&Saved>) -> io::Resul
         ("wire_bytes", json!(warrant.wire_bytes)),
         ("columns", json!(sheet.columns)),
     ]);
+    fields.extend((warrant.erasures > 0).then(|| ("erasures", json!(warrant.erasures))));
     write!(io::stdout(), "{},\"rows\":[", opening("verified", &fields))?;
     sheet.print(Style::default())?;
     writeln!(io::stdout(), "]}}")
@@ -71,14 +72,14 @@ fn stalled(status: &str, reason: &str, Stall { height, age, answer, .. }: &Stall
 }
 
 /// A line of `troth watch`. It is written at once, so that a signal does not cut it.
-pub fn change(Change { height, added, removed }: &Change) -> io::Result<()> {
+pub fn change(Change { height, added, removed, erased }: &Change) -> io::Result<()> {
     let mut line = format!("{{\"height\":{height}").into_bytes();
     for (name, rows) in [("added", added), ("removed", removed)] {
         write!(line, ",\"{name}\":[")?;
         rows.iter().enumerate().try_for_each(|(n, values)| row(values, n == 0, &mut line))?;
         line.push(b']');
     }
-    line.extend(b"}\n");
+    line.extend(if *erased { &b",\"erased\":true}\n"[..] } else { b"}\n" });
     io::stdout().write_all(&line)
 }
 

@@ -62,6 +62,7 @@ impl TestChain {
             age_proven: false,
             with_reading: false,
             lineage_bytes: 0,
+            erasures: 0,
             server: 0,
             failures,
         };

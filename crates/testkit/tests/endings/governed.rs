@@ -3,8 +3,9 @@
 
 use crate::history::History;
 use troth_model::{
-    Announcement, Approval, Capacity, Change, Ending, EpochChange, Governance, Hash, Height, Quota, Range, Reads,
-    Reason, Rules, SchemaChange, SchemaEdit, Site, Statement, TableId, Timestamp, Transaction, WitnessList,
+    Announcement, Approval, Capacity, Change, ColumnId, Condition, Ending, EpochChange, Erasability, Erasure,
+    Governance, Hash, Height, Quota, Range, Reads, Reason, Rules, SchemaChange, SchemaEdit, Site, Statement, TableId,
+    Timestamp, Transaction, WitnessList,
 };
 use troth_testkit::TestChain;
 
@@ -27,6 +28,7 @@ impl History {
         history.leave_a_scope();
         history.propose_badly();
         history.change_the_servers_badly();
+        history.erase_badly();
         history.propose_a_bad_schema();
         history.sql("unknown_proposal", &format!("ENACT '{nothing}'"));
         history.sql("proposal_not_alone", &format!("APPROVE '{nothing}'; ENACT '{nothing}'"));
@@ -70,6 +72,31 @@ impl History {
         sql("key_expired", 77, "DELETE FROM log");
         let scope = troth_model::KeyScope { quota_percent: Some(0), ..Default::default() };
         self.send("invalid_scope", &TestChain::key(39), vec![Statement::SetScope { key, scope }]);
+    }
+
+    fn erase_badly(&mut self) {
+        let create =
+            "PROPOSE 'People' AS $$ CREATE TABLE people (id INT PRIMARY KEY, name TEXT, note TEXT, code TEXT UNIQUE);
+            ALTER TABLE people ALTER name SET ERASABLE $$";
+        let Statement::Govern(Governance::Propose { changes, .. }) = self.test_chain.statements(create).remove(0)
+        else {
+            unreachable!("it is a proposal")
+        };
+        let id = self.approved(changes);
+        self.sql("committed", &format!("ENACT '{id}'"));
+        let (table, erase) =
+            (self.test_chain.catalogue().find("people").unwrap().0, "ERASE name FROM people WHERE id = 1");
+        let (note, code) = (ColumnId(4), ColumnId(5));
+        let erasure = Erasure { table, columns: vec![note], condition: Condition::TRUE };
+        self.send("not_erasable", &TestChain::key(1), vec![Statement::Erase(erasure)]);
+        let edits = vec![SchemaEdit::AllowErasure { table, column: code, erasability: Erasability::ByProposal }];
+        let change = SchemaChange { base: self.test_chain.catalogue().schema_hash(), edits };
+        self.propose("erasure_against_rule", vec![Change::Schema(change)]);
+        self.sql("invalid_erasure", &format!("DELETE FROM people; {erase}"));
+        self.sql("committed", "INSERT INTO people VALUES (1, 'Ana')");
+        self.sql("committed", erase);
+        self.test_chain.commit_at(self.test_chain.header().time.after(std::time::Duration::from_secs(60)), &[]);
+        self.sql("erasure_window_closed", erase);
     }
 
     fn read_long_before_writing(&mut self) {

@@ -3,6 +3,7 @@
 mod approvals;
 mod capacity;
 mod dropped_indexes;
+mod erasure;
 mod job_recovery;
 mod jobs;
 mod junk;

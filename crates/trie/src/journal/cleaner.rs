@@ -52,6 +52,18 @@ impl Journal {
         Ok(())
     }
 
+    /// Copies about `bytes` of the oldest records forward. Returns whether the log then has no frame from before `first_kept`.
+    pub(super) fn copy_forward(&mut self, shapes: &[Shape], first_kept: u64, bytes: u64) -> Result<bool, StoreError> {
+        let written_max = self.log.written_bytes() + bytes;
+        while self.cleaner.least_live() < first_kept && self.log.written_bytes() < written_max {
+            if let Some(oldest) = self.cleaner.pop(&self.saved, self.log.next_record()) {
+                self.write_again(shapes, &oldest)?;
+            }
+        }
+        self.log.truncate(self.cleaner.least_live());
+        Ok(self.cleaner.least_live() >= first_kept)
+    }
+
     /// Gives the segment a new record, unless the queued one has been removed already.
     fn write_again(&mut self, shapes: &[Shape], queued: &Queued) -> Result<(), StoreError> {
         let (trie, pins) = (queued.trie as usize, Pins::default());

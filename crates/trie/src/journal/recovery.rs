@@ -114,6 +114,7 @@ impl Recovery {
             storage,
             log,
             cleaner: Cleaner::default(),
+            scrub: None,
             eviction: Eviction::default(),
             recoding: Recoding::default(),
             saves_since_start: 0,

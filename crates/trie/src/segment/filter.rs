@@ -18,6 +18,7 @@ const PROBES: u32 = 7;
 
 type Seed = [u8; 8];
 
+#[derive(Clone)]
 pub struct Filter(pub Box<[u8]>);
 
 impl Filter {

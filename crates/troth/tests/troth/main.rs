@@ -24,6 +24,7 @@ mod distance;
 mod divergence;
 mod endings;
 mod epochs;
+mod erasure;
 #[cfg(target_os = "linux")]
 mod failing_calls;
 mod failing_over;

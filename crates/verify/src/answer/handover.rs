@@ -38,6 +38,7 @@ impl Answer {
             }
         };
         self.own.search().into_iter().for_each(|scan| note(scan, &scan.after, false));
+        self.erasures.counting.iter().for_each(|scan| note(scan, &scan.after, false));
         self.reader.unfinished().into_iter().for_each(|scan| note(scan, &scan.after, self.plan.read_in_order));
         self.waiting.iter().for_each(|batch| note(&self.plan.sources[batch.source].scan, batch.ends(), false));
 

@@ -61,10 +61,15 @@ pub enum Unforeseen {
     Cascade,
     #[error("an enumeration that an earlier write of the transaction reads as text has gained a label; begin again")]
     Labels,
+    #[error("an ERASE shows only once it has committed; read before it, or after COMMIT")]
+    Erasure,
 }
 
 impl OwnWrites {
     pub fn new(plan: &Plan, statements: &[Statement], catalogue: &Catalogue) -> Result<OwnWrites, AnswerError> {
+        if statements.iter().any(|statement| matches!(statement, Statement::Erase(_))) {
+            return Err(Unforeseen::Erasure.into());
+        }
         let mut tables = BTreeMap::new();
         for source in &plan.sources {
             let id = source.scan.table;
@@ -227,6 +232,7 @@ fn run(table: &Table, statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Re
             | Statement::Revoke { .. }
             | Statement::Replace { .. }
             | Statement::SetScope { .. }
+            | Statement::Erase(_)
             | Statement::Govern(_) => {}
         }
     }
@@ -246,6 +252,10 @@ fn updated(table: &Table, old: &[Value], set: &[(ColumnId, Expression)]) -> Resu
             return Err(Undefined::Overflow);
         }
         new[column.index()] = cell.to_value();
+        // A new value has no marks.
+        for companion in table.erasable(*column).iter().flat_map(|erasable| erasable.cells().skip(1)) {
+            new.get_mut(companion.index()).into_iter().for_each(|value| *value = Value::Null);
+        }
     }
     Ok(new)
 }

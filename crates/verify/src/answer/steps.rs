@@ -196,7 +196,7 @@ impl Answer {
         if let Some(writes) = steps.writes.as_ref().filter(|_| steps.reads_a_table()) {
             next.follow_writes(writes, catalogue)?;
         }
-        *self = next;
+        *self = Answer { erasures: std::mem::take(&mut self.erasures), ..next };
         Ok(())
     }
 }

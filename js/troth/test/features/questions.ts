@@ -2,6 +2,7 @@
 
 import { cachedQuery } from "./caches.js";
 import { command } from "./clients.js";
+import { ERASING } from "./erasure.js";
 import { writeToOrders } from "./orders.js";
 import type { Question } from "./scenario.js";
 
@@ -13,6 +14,7 @@ export const QUESTIONS: Question[] = [
   // Many of the writes in those steps fail or change nothing, so these keep the rows moving.
   { weight: 2, ask: ({ comparison }) => comparison.write([comparison.workload.certainWrite()]) },
   { weight: 4, isPossible: ({ comparison }) => comparison.workload.hasNewestRules, ask: writeToOrders },
+  ERASING,
   { weight: 4, isPossible: (scenario) => !scenario.isPlaying("backup"), ask: ({ backup }) => backup.update() },
   {
     // The last release's clients keep working until the vote for new rules, and their saved answers for good.

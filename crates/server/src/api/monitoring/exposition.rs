@@ -94,6 +94,11 @@ impl Exposition {
         self.add("troth_execution_seconds", "Executions of a block", node::EXECUTION_SECONDS.clone());
         self.add("troth_crown_bytes", "The memory that crowns and filters take", node::INTERIOR_BYTES.clone());
         self.add("troth_tail_bytes", "The memory that tails and patches take", node::TAIL_BYTES.clone());
+        self.add(
+            "troth_unscrubbed_erasures",
+            "Erased values that the store may still hold",
+            node::UNSCRUBBED_ERASURES.clone(),
+        );
         self.add("troth_memory_lent_bytes", "The part of the reserve that tails may use", node::LENT_BYTES.clone());
         self.add("troth_memory_excess_bytes", "The memory that it should not hold", node::EXCESS_MEMORY_BYTES.clone());
     }

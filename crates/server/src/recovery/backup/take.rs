@@ -15,7 +15,7 @@ use tokio::{
 };
 use troth_client::{Call, LightClient, Limits, Servers};
 use troth_database::{MemoryBudget, Snapshot};
-use troth_model::{EpochProof, Header, HeaderId, Height, Network, ServerAddress, wire::Reader};
+use troth_model::{Catalogue, EpochProof, Header, HeaderId, Height, Network, ServerAddress, wire::Reader};
 use troth_trie::DiskStore;
 
 use super::{BackupError, Contents, Report, STATE, STATE_DRAFT, check, folder, proof::Proof};
@@ -52,6 +52,13 @@ pub struct Sources {
     pub allows_stale: bool,
 }
 
+/// What the backup must come to, even if erasures make it go on beyond the state that was first on offer.
+#[derive(Clone, Copy)]
+struct Target {
+    least: Height,
+    may_be_stale: bool,
+}
+
 struct Taking<'a> {
     dir: &'a Path,
     network: &'a Network,
@@ -83,12 +90,15 @@ pub async fn take(
         taking.check_history(header, offer.height()).await?;
     }
     folder::keep_network(dir, network, old.is_some())?;
+    let target = Target { least: offer.height(), may_be_stale };
     if let Some((header, false)) = &old {
-        taking.finish_first(header.clone()).await?;
+        taking.finish_first(header.clone(), target).await?;
     }
-    if old.as_ref().is_none_or(|(header, _)| header.height < offer.height()) {
-        taking.advance(offer, may_be_stale, old.is_none()).await?;
+    if taking.earlier_backup()?.is_none_or(|(header, _)| header.height < offer.height()) {
+        taking.advance(offer, target, old.is_none()).await?;
     }
+    let store = taking.store()?;
+    blocking(move || troth_database::scrub(store, BUDGET).map_err(BackupError::of_store)).await?;
     // An update reads only what has changed, so nothing else would notice that the rest has been damaged.
     let contents = block_in_place(|| check(dir, network, checked))?;
     // Those addresses have just worked. Validators that restore this backup must not be handed the proof of a later epoch.
@@ -162,13 +172,19 @@ impl Taking<'_> {
         Ok(proven.value.into_inner().expect("the height has been reached"))
     }
 
-    async fn advance(&self, offer: Offer, may_be_stale: bool, is_first: bool) -> Result<(), Error> {
+    /// Writes the proof of `offer`, and returns what a copy of its state begins with.
+    async fn prepare(&self, offer: Offer, may_be_stale: bool) -> Result<(Catalogue, (Header, Vec<u8>)), Error> {
         let height = offer.height();
         patiently("the state's block", self.proof(&offer, may_be_stale)).await?.write(self.dir, height)?;
         let catalogue =
             patiently("the schema", queries::catalogue_at(&self.servers, height, &AtomicU64::new(0))).await?;
         let Anchor { header, finalization } = offer.anchor;
-        let anchor = (header.clone(), finalization);
+        Ok((catalogue, (header, finalization)))
+    }
+
+    async fn advance(&self, offer: Offer, target: Target, is_first: bool) -> Result<(), Error> {
+        let (catalogue, anchor) = self.prepare(offer, target.may_be_stale).await?;
+        let header = anchor.0.clone();
         if is_first {
             // A store that was interrupted before its first save could not be told from a damaged one.
             let (draft, state) = (self.dir.join(STATE_DRAFT), self.dir.join(STATE));
@@ -178,18 +194,18 @@ impl Taking<'_> {
             remove(&state.join(DiskStore::FILE_NAME))?;
             fs::rename(&draft, &state).map_err(cannot("create", &state))?;
             sync(self.dir)?;
-            return self.finish_first(header).await;
+            return self.finish_first(header, target).await;
         }
         let store = self.store()?;
         let opened =
             blocking(move || Snapshot::update(store, BUDGET, catalogue, anchor).map_err(BackupError::of_store));
-        self.complete(opened.await?, false).await
+        self.complete(opened.await?, target, false).await
     }
 
-    async fn finish_first(&self, header: Header) -> Result<(), Error> {
+    async fn finish_first(&self, header: Header, target: Target) -> Result<(), Error> {
         let store = self.store()?;
         let resumed = blocking(move || Snapshot::resume(store, BUDGET, &header).map_err(BackupError::of_store));
-        self.complete(resumed.await?, true).await
+        self.complete(resumed.await?, target, true).await
     }
 
     /// Asks each server in turn for the block, until one gives the right one.
@@ -218,7 +234,7 @@ impl Taking<'_> {
     }
 
     /// Only the size of a `whole` copy is known in advance.
-    async fn complete(&self, snapshot: Snapshot, is_whole: bool) -> Result<(), Error> {
+    async fn complete(&self, mut snapshot: Snapshot, target: Target, is_whole: bool) -> Result<(), Error> {
         let (header, catalogue) = (snapshot.header().clone(), snapshot.catalogue().clone());
         let mut all = None;
         if is_whole {
@@ -226,11 +242,19 @@ impl Taking<'_> {
             let size = timeout(REPLY_WAIT, queries::size_at(&light_client, &catalogue, header.height, &answered));
             all = size.await.ok().transpose()?.map(|(_, entries)| entries);
         }
-        let snapshot = tokio::select! {
-            snapshot = download(&self.servers, snapshot, BUDGET.server_bytes, &self.progress) => snapshot?,
-            () = self.report_until_stalled(all) => return Err(BackupError::Stalled("the rest of the state").into()),
-        };
-        blocking(move || snapshot.finish(&[]).map(drop).map_err(BackupError::of_store)).await
+        loop {
+            snapshot = tokio::select! {
+                snapshot = download(&self.servers, snapshot, BUDGET.server_bytes, &self.progress) => snapshot?,
+                () = self.report_until_stalled(all) => return Err(BackupError::Stalled("the rest of the state").into()),
+            };
+            if !snapshot.is_overtaken() {
+                return blocking(move || snapshot.finish(&[]).map(drop).map_err(BackupError::of_store)).await;
+            }
+            let least = target.least.max(snapshot.header().height.next());
+            let offer = patiently("a final block", self.certified_offer(least)).await?;
+            let (catalogue, anchor) = self.prepare(offer, target.may_be_stale).await?;
+            snapshot = blocking(move || snapshot.advance(catalogue, anchor).map_err(BackupError::of_store)).await?;
+        }
     }
 
     async fn report_until_stalled(&self, all: Option<u64>) {

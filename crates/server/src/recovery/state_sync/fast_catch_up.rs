@@ -131,16 +131,17 @@ async fn prepare(
     let history = OwnHistory::new(dir, &own, attempts)?;
     timeout(PATIENCE, new_block(&light_client)).await.map_err(|_| Error::SlowSnapshot)??;
     timeout(PATIENCE, check_history(&light_client, &history, height)).await.map_err(|_| Error::SlowSnapshot)??;
-    let progress = Progress::default();
-    let snapshot = tokio::select! {
+    let (progress, trust) = (Progress::default(), peers.signature_cache().trust());
+    let (plan, snapshot) = tokio::select! {
         biased;
-        done = plan.download(peers, work, limits, &progress) => done?,
+        done = plan.download_past_erasures(peers, (Some(trust.founding()), &history, None), work, limits, &progress) => done?,
         // The chain may have stopped, and be waiting for this very server.
         () = halted(&light_client) => return Err(Error::SlowSnapshot),
         () = stalled(&progress.entries) => return Err(Error::SlowSnapshot),
         // Liars can keep it going with tiny chunks.
         () = sleep(replay + PATIENCE) => return Err(Error::SlowSnapshot),
     };
+    let height = plan.header.height;
     plan.finish(snapshot, work.into()).await?;
     history.check_built(work, limits).await?;
     Ok((height, history))

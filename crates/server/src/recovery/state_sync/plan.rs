@@ -35,6 +35,7 @@ const HELP_WAIT: Duration = Duration::from_secs(40);
 const STALL_ENTRIES: u64 = 5000;
 const STALL_WAIT: Duration = Duration::from_secs(5);
 const FILE_NAME: &str = "plan";
+const DRAFT_NAME: &str = "plan.draft";
 /// The seed of the file's checksum tells its format.
 const FORMAT: u64 = 1;
 const FIRST_RELEASE_FORMAT: u64 = 0;
@@ -137,12 +138,15 @@ impl Plan {
     pub fn save(&self, work: &Path) -> Result<(), Error> {
         remove(work)?;
         fs::create_dir_all(work).map_err(cannot("create", work))?;
-        let path = work.join(FILE_NAME);
-        let write = |mut file: FrameFile| file.append(self).and_then(|()| file.sync());
-        FrameFile::open(&path, FORMAT).and_then(write).map_err(cannot("write", &path))?;
+        self.write(&work.join(FILE_NAME))?;
         // The data folder may be new as well.
         sync(&work.join(".."))?;
         sync(&work.join("../.."))
+    }
+
+    fn write(&self, path: &Path) -> Result<(), Error> {
+        let write = |mut file: FrameFile| file.append(self).and_then(|()| file.sync());
+        FrameFile::open(path, FORMAT).and_then(write).map_err(cannot("write", path))
     }
 
     pub fn load(work: &Path) -> Option<Self> {
@@ -169,6 +173,54 @@ impl Plan {
     ) -> Result<Snapshot, Error> {
         let (plan, folder, budget) = (self.clone(), work.join("state"), limits.memory_budget());
         let snapshot = blocking(move || plan.open(&folder, budget)).await?;
+        self.fetch_missing(snapshot, peers, work, limits, progress).await
+    }
+
+    /// The same, but it goes on to later heights for as long as erasures overtake it. It also returns the plan that it ended with.
+    pub async fn download_past_erasures(
+        &self,
+        peers: &Servers,
+        (founding, own, liars_max): (Option<&Genesis>, &OwnHistory, Option<usize>),
+        work: &Path,
+        limits: &Limits,
+        progress: &Progress,
+    ) -> Result<(Self, Snapshot), Error> {
+        let (mut plan, mut snapshot) = (self.clone(), self.download(peers, work, limits, progress).await?);
+        while snapshot.is_overtaken() {
+            tracing::info!("rows have been erased since height {}, so the snapshot goes on", plan.header.height);
+            let (least, answered) = (plan.header.height.next(), AtomicU64::new(0));
+            let later = tokio::select! {
+                biased;
+                plan = Self::make(peers, founding, least, own) => plan,
+                plan = Self::make_without_new_block(peers, founding, least, own, liars_max, &answered) => plan,
+            };
+            plan = Self { least: self.least, ..later? };
+            let (later, folder) = (plan.clone(), work.to_owned());
+            snapshot = blocking(move || later.advance(snapshot, &folder)).await?;
+            snapshot = plan.fetch_missing(snapshot, peers, work, limits, progress).await?;
+        }
+        Ok((plan, snapshot))
+    }
+
+    /// Makes this the plan in `work`, and takes the `snapshot` there along. A crash in between costs the rows that were fetched.
+    fn advance(self, snapshot: Snapshot, work: &Path) -> Result<Snapshot, Error> {
+        let (draft, path) = (work.join(DRAFT_NAME), work.join(FILE_NAME));
+        remove(&draft)?;
+        self.write(&draft)?;
+        let catalogue = Catalogue::decode(&self.catalogue).map_err(StoreError::from)?;
+        let snapshot = snapshot.advance(catalogue, (self.header, self.finalization))?;
+        fs::rename(&draft, &path).map_err(cannot("rename", &draft))?;
+        sync(work).map(|()| snapshot)
+    }
+
+    async fn fetch_missing(
+        &self,
+        snapshot: Snapshot,
+        peers: &Servers,
+        work: &Path,
+        limits: &Limits,
+        progress: &Progress,
+    ) -> Result<Snapshot, Error> {
         let (height, kept) = (self.header.height, snapshot.entries());
         tracing::info!(%height, rows = self.rows, kept, "fetching a snapshot from peers");
         let report = async {

@@ -108,6 +108,7 @@ impl<'a> Binder<'a> {
             merged.push(Column {
                 table: String::new(),
                 is_in_schema: false,
+                stored: None,
                 heading: Heading { name, kind },
                 formula,
                 reach: Reach::Full,
@@ -202,9 +203,14 @@ impl<'a> Binder<'a> {
         let columns =
             source.slots.clone().zip(&table.columns).zip(names).enumerate().map(|(n, ((slot, column), name))| {
                 let (formula, kind) = column_value(slot, &column.kind);
-                (Heading { name, kind }, formula, if n < ColumnId::HIDDEN { Reach::ByName } else { Reach::Full })
+                let is_hidden = n < ColumnId::HIDDEN || table.is_companion(n);
+                (Heading { name, kind }, formula, if is_hidden { Reach::ByName } else { Reach::Full })
             });
+        let first = self.nesting().scope.columns.len();
         self.add_columns(written, Some(name), written.alias.is_none(), columns.collect())?;
+        for (column, place) in self.nesting().scope.columns[first..].iter_mut().zip(0..) {
+            column.stored = Some((id, ColumnId(place)));
+        }
         crate::bind::group::place_of(Source::new(id, table, 0), &mut self.nesting().sources);
         Ok(Origin::Table(source.into(), None).into())
     }
@@ -229,6 +235,7 @@ impl<'a> Binder<'a> {
             heading,
             formula,
             reach,
+            stored: None,
         }));
         let shown = scope.columns[first..].iter_mut().filter(|column| column.reach == Reach::Full);
         rename(shown.map(|column| &mut column.heading), &written.columns)

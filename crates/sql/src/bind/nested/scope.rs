@@ -2,6 +2,8 @@
 
 use std::mem;
 
+use troth_model::{ColumnId, TableId};
+
 use super::Nesting;
 use crate::bind::Binder;
 use crate::bind::group::place_of;
@@ -34,6 +36,8 @@ pub struct Column {
     pub heading: Heading,
     pub formula: Formula,
     pub reach: Reach,
+    /// Present if it comes straight from a table.
+    pub stored: Option<(TableId, ColumnId)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -135,6 +139,15 @@ impl Binder<'_> {
             (None, Some(table)) => Err(scope.no_table(table)),
             (None, None) => Err(scope.no_column(None, name)),
         }
+    }
+
+    /// The column of a table that a name means, and what the query calls that table. It is `None` for a computed column.
+    pub(in crate::bind) fn stored_column_in_scope(
+        &mut self,
+        table: Option<&Name>,
+        name: &Name,
+    ) -> Checked<Option<((TableId, ColumnId), String)>> {
+        Ok(self.nesting().scope.find(table, name)?.and_then(|column| Some((column.stored?, column.table))))
     }
 
     /// Adds the outputs that `*` or `table.*` stands for.
