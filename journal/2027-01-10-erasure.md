@@ -68,3 +68,27 @@ The first canary test passed with six of the scrub's steps taken out in turn, an
 | Zeroing free space | 4 |
 
 No test fails yet without copying the journal forward.
+
+## An independent review
+
+The review fitted erasure to materialized views, packed images, upserts, cascades, dumps and replicas, which were written beside it.
+
+| What broke | Fix |
+|---|---|
+| A copy that went on to a later height took its views, which it had not derived yet, to be whole. It ended with a wrong root. | A view keeps the height that it lacked before. |
+| A view could group by an erasable column. | The two exclude each other. |
+| A scrub assumed that no reader outlasts 64 saves. With one that did, it reported an end while 103 canaries were in the file. | Each state holds a generation, and a pause lasts until the earlier one has been dropped. |
+| A full quota blocked `ERASE`. | The account for rejections pays. That for revocations would have let an erasure keep a member from revoking a stolen key. |
+| A dump's `CHECK` would fail on an erased value, and be left out. | It is added as `NOT VALID`. |
+| Salts and marks showed in an import's preview, in hints, and in the warning about long values. | They are left out. |
+
+Canaries in packed images were gone after a scrub with no change to it. An answer that was saved before an erasure still verifies.
+
+Four clients updated, erased and read back rows on four real validators, while one was killed, one lost its disk, one was paused, and then all were killed. All 642 reads matched
+the 926 updates and 453 erasures that had been acknowledged, and so did the whole history on each server. The state sync took two passes. None of 953 canaries was left in a store or in the backup, by a search of the raw bytes.
+On one validator with fast blocks, 215 canaries left the block log within one epoch, once its first file of 16,384 blocks was trimmed.
+
+These were only read, and seem sound. An epoch's last state is saved before the next begins, so a validator's recovery needs no log of an ended epoch. A repair checks rows against the lost segment's
+seal, so rows that were erased since cannot pass, and it gives way to a state sync. A copy on a halted chain can go on, since the mark that overtook it came from a later state.
+
+No client sends an `ERASE` again when the window opens. That is up to nine minutes later, which is longer than any timeout, so the error names the time.

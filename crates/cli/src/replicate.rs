@@ -20,14 +20,15 @@ use layout::Layout;
 use psql::Psql;
 use std::{io::Write, process::ExitCode, time::Duration};
 use troth_client::{Error, LightClient, Limits};
-use troth_model::{Datum, Header, Height, History, Version};
+use troth_model::{Datum, Header, Height, History, Version, system::erasures::NAME as ERASURES};
+use troth_verify::AnswerError;
 
 const OPENING: &str = "SET client_min_messages = warning;
     DO 'BEGIN PERFORM pg_advisory_lock(hashtext(''troth replicate'')); END';
     CREATE SCHEMA IF NOT EXISTS troth;
     CREATE TABLE IF NOT EXISTS troth.replica (height bigint NOT NULL, at timestamptz NOT NULL, header text NOT NULL);
     CREATE TABLE IF NOT EXISTS troth.columns (relation text NOT NULL, place integer NOT NULL, declared text NOT NULL);";
-const ERASURES: &str = "troth_erasures";
+const ROLLBACK: &str = "SET client_min_messages = error; ROLLBACK; SET client_min_messages = warning;";
 
 #[derive(clap::Args)]
 #[command(after_help = "It needs psql, and runs until it is interrupted. The table troth.replica names the height.")]
@@ -84,8 +85,12 @@ impl Replica<'_> {
                     show::note(&format!("The replica equals the ledger at height {height}."));
                 }
                 Ok(_) => {}
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Answer(AnswerError::Erased))) => {
+                    self.psql.run(ROLLBACK)?;
+                    continue;
+                }
                 Err(error) if !self.args.once && error.downcast_ref().is_some_and(watch::is_outage) => {
-                    self.psql.run("SET client_min_messages = error; ROLLBACK; SET client_min_messages = warning;")?;
+                    self.psql.run(ROLLBACK)?;
                     if is_current.replace(false) != Some(false) {
                         show::note(&format!("The replica stays as it is until a server answers: {error}"));
                     }

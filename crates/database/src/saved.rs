@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use troth_model::{Catalogue, Hash, Header, Height, wire};
 use troth_trie::{Journal, MemoryBudget, Recovery, Store, StoreError};
 
-/// A scrub pauses for so many saves, which is some minutes. No query or block holds a state for nearly as long.
+/// A scrub pauses until all earlier states have been dropped, and for so many saves more, in which their blocks become free.
 const SCRUB_PAUSE_SAVES: u32 = 64;
 
 /// A header, with consensus's proof that its block is final.

@@ -120,7 +120,12 @@ impl Snapshot {
         })?;
         self.header = anchor.0.clone();
         let old = self.state;
+        let underived = std::mem::take(&mut self.missing);
         (self.state, self.missing) = starting_point(old.0.storage.clone(), Some(&old), catalogue, &self.header)?;
+        // A materialized view is derived only at the end, so it still lacks all that it lacked before.
+        for range in self.missing.iter_mut().filter(|range| range.after.is_some()) {
+            range.after = underived.iter().find(|old| old.trie() == range.trie()).map_or(range.after, |old| old.after);
+        }
         self.writer.lock().expect("no holder panics").replace_anchor(&self.state, anchor);
         self.save_progress().map(|()| self)
     }

@@ -29,14 +29,17 @@ pub fn print(table: &Table, filled_places: &[usize], mut groups: Groups) -> io::
     let times = places(&|place| columns[place].kind.is_time());
     let enumerations = places(&|place| matches!(columns[place].kind, Type::Enum { .. }));
 
-    let mut first_rows = Sheet::new(Format::Table, columns.iter().map(|column| &column.name));
+    let mut first_rows = Sheet::new(Format::Table, table.visible_columns().map(|(_, column)| &column.name));
     let mut totals = BTreeMap::<Subject, Total>::new();
     let mut count = 0;
     while let Some(group) = groups.read()? {
         for row in group.readable.rows.iter().filter(|_| group.unreadable_lines == 0) {
             count += 1;
             if count <= ROWS_SHOWN {
-                first_rows.push(&Vec::from_iter(columns.iter().zip(row).map(shown)))?;
+                let cells = table
+                    .visible_columns()
+                    .map(|(id, column)| (column, &row[id.index() - troth_model::ColumnId::HIDDEN]));
+                first_rows.push(&Vec::from_iter(cells.map(shown)))?;
             }
             let labels = enumerations.iter().filter_map(|&place| Some((place, row[place].cell().int()?)));
             let by_label = labels.flat_map(|label| amounts.iter().map(move |&place| (place, Some(label))));

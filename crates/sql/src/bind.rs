@@ -301,7 +301,8 @@ impl<'a> Binder<'a> {
                 .mistake(format!("`{text}` is not a constant"), "put text in single quotes")
                 .of(ErrorKind::UnknownColumn)),
             (None, _) => {
-                let known = tables.iter().flat_map(|named| named.table.declared()).map(|column| column.name.as_str());
+                let known =
+                    tables.iter().flat_map(|named| named.table.visible_columns()).map(|(_, it)| it.name.as_str());
                 Err(span.mistake(format!("there is no column `{text}`"), one_of(known)).of(ErrorKind::UnknownColumn))
             }
         }

@@ -41,7 +41,12 @@ pub struct Storage {
     /// The superblock that recovery found, until the first write has made sure of it.
     pub(crate) recovered: Mutex<Option<Recovered>>,
     cache: Cache<(TrieId, Part, Hash), Cached, ByMemory>,
+    generation: Mutex<Generation>,
 }
+
+/// Each version of the tries holds the generation in which it was made, so that a scrub can wait for the old versions to go.
+#[derive(Clone, Default)]
+pub struct Generation(Arc<()>);
 
 /// How much memory the tries may use.
 #[derive(Clone, Copy, Debug)]
@@ -154,6 +159,7 @@ impl Storage {
             unsaved: Unsaved::default(),
             recovered: None.into(),
             cache,
+            generation: Mutex::default(),
         })
     }
 
@@ -195,6 +201,15 @@ impl Storage {
     pub fn zero_free_space(&self, from: u64, bytes_max: u64) -> Result<Option<u64>, StoreError> {
         self.prepare_to_write()?;
         self.file.zero_free_space(from, bytes_max)
+    }
+
+    pub fn generation(&self) -> Generation {
+        crate::lock(&self.generation).clone()
+    }
+
+    /// Begins a new generation. The result can be upgraded for as long as anything holds the one that has ended.
+    pub(crate) fn end_generation(&self) -> std::sync::Weak<()> {
+        Arc::downgrade(&std::mem::take(&mut *crate::lock(&self.generation)).0)
     }
 
     /// A cached page of an interior owns the extents below it, and so keeps them from becoming free.

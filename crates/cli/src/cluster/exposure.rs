@@ -129,7 +129,7 @@ fn large_values(table: &Table) -> impl Iterator<Item = String> {
         Type::Char { length } => *length as usize >= LONG_TEXT,
         _ => *kind == Type::Bytes,
     };
-    table.declared().iter().filter(move |column| is_large(&column.kind)).map(|column| {
+    table.visible_columns().filter(move |(_, column)| is_large(&column.kind)).map(|(_, column)| {
         format!(
             "Any member can swell the others' answers with 64 KiB in each {}.{}. Use a short VARCHAR(n).",
             table.name, column.name

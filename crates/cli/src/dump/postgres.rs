@@ -76,7 +76,10 @@ impl<'a> Export<'a> {
                 RuleKind::Check(condition) | RuleKind::TextCheck { condition, .. }
                     if !condition.mentions(ColumnId::NOW) =>
                 {
-                    attempt(&format!("ALTER TABLE {name} ADD CONSTRAINT {own} {}", words()))
+                    // An erased value need not meet it.
+                    let is_erasable = table.erasable_columns().any(|erasable| rule.kind.reads(erasable.column));
+                    let validity = if is_erasable { " NOT VALID" } else { "" };
+                    attempt(&format!("ALTER TABLE {name} ADD CONSTRAINT {own} {}{validity}", words()))
                 }
                 RuleKind::Unique(columns) => {
                     attempt(&format!("ALTER TABLE {name} ADD CONSTRAINT {own} UNIQUE ({})", names(table, columns)))

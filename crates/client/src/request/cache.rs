@@ -139,6 +139,7 @@ impl<Q: Question> RequestTask<Q> {
             replies: 1,
             with_reading,
             lineage_bytes,
+            erasures: 0,
             server: client.selector.servers() + cache,
             failures: std::mem::take(&mut self.detour.failures),
         };

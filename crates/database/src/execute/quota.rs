@@ -28,7 +28,7 @@ pub const GRACE_BLOCKS: u64 = 128;
 /// A row takes a server's memory by its weight, which is 1 for each so many bytes or part of them.
 pub(super) const BYTES_PER_WEIGHT: usize = 128;
 /// Whether a transaction only revokes keys is asked before its signature is checked, so it must be cheap to decode.
-const REVOCATION_BYTES_MAX: usize = 4 << 10;
+const EXEMPT_BYTES_MAX: usize = 4 << 10;
 
 /// The row of a member that has used nothing yet.
 pub fn first_row(since: Version, member: i64, quota: Quota) -> Cells<'static> {
@@ -47,7 +47,7 @@ pub(super) enum Account {
     Writes,
     /// For a member's own key, if the transaction only revokes keys or votes. A thief among the staff cannot draw on it.
     Revocations,
-    /// For the receipts that prove a transaction to have been over the quota.
+    /// For the receipts that prove a transaction to have been over the quota, and for erasures, which a full quota must not block.
     Rejections,
 }
 
@@ -123,15 +123,19 @@ impl Accounts {
 }
 
 fn is_revocation(signer: Signer, transaction: &SignedTransaction) -> bool {
-    let only_revokes = |statements: &[Statement]| {
-        !statements.is_empty()
-            && statements.iter().all(|statement| {
-                matches!(statement, Statement::Revoke { .. } | Statement::Govern(Governance::RevokeVote(_)))
-            })
-    };
-    !signer.is_staff
-        && transaction.bytes().len() <= REVOCATION_BYTES_MAX
-        && only_revokes(&transaction.transaction().statements)
+    let revokes =
+        |it: &Statement| matches!(it, Statement::Revoke { .. } | Statement::Govern(Governance::RevokeVote(_)));
+    !signer.is_staff && is_short_and_only(transaction, revokes)
+}
+
+/// No block under rules 1 to 3 holds such a transaction.
+fn is_erasure(transaction: &SignedTransaction) -> bool {
+    is_short_and_only(transaction, |statement| matches!(statement, Statement::Erase(_)))
+}
+
+fn is_short_and_only(transaction: &SignedTransaction, is_of_kind: impl Fn(&Statement) -> bool) -> bool {
+    let are_of_kind = |statements: &[Statement]| !statements.is_empty() && statements.iter().all(is_of_kind);
+    transaction.bytes().len() <= EXEMPT_BYTES_MAX && are_of_kind(&transaction.transaction().statements)
 }
 
 impl State {
@@ -219,7 +223,8 @@ impl<'a> Ledger<'a> {
         let Some(accounts) = self.of(signer.member)? else { return Ok(Ok((Account::Writes, None))) };
         let over_quota = || Reason::OverQuota { member: signer.member, room_at: accounts.room_at() };
         let payer = accounts.payer(signer, transaction, bar.is_some());
-        Ok(payer.map(|account| (account, bar.or_else(|| (account == Account::Rejections).then(over_quota)))))
+        let is_refused = |account| account == Account::Rejections && !is_erasure(transaction);
+        Ok(payer.map(|account| (account, bar.or_else(|| is_refused(account).then(over_quota)))))
     }
 
     /// Why an admitted transaction is beyond its key's privileges, if it is.

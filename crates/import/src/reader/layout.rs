@@ -76,7 +76,7 @@ impl<'a> Layout<'a> {
         let is_filled = |column: &Column| {
             mapping.columns.contains_key(&column.name) || layout.fields.iter().any(|field| field.column == column)
         };
-        let unfilled = Vec::from_iter(table.declared().iter().filter(|column| !is_filled(column)));
+        let unfilled = Vec::from_iter(table.visible_columns().map(|(_, it)| it).filter(|column| !is_filled(column)));
         for (source, name) in names.0.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
             if layout.stores(source) {
                 continue;

@@ -78,7 +78,7 @@ impl Mapping {
         let rules: Option<toml::Table> = keys.remove("columns").map(toml::Value::try_into).transpose()?;
         let mut columns = BTreeMap::new();
         for (name, rule) in rules.unwrap_or_default() {
-            let Some(column) = table.declared().iter().find(|column| column.name == name) else {
+            let Some((_, column)) = table.visible_columns().find(|(_, column)| column.name == name) else {
                 bail!("{} has no column {name:?}; under [columns], name some of: {}", table.name, column_names(table));
             };
             let rule = Rule::parse(rule, column).with_context(|| format!("column {name}"))?;
@@ -90,7 +90,7 @@ impl Mapping {
 
     /// The names by which the header is recognised.
     pub(super) fn expected_names<'a>(&'a self, table: &'a Table) -> Vec<&'a str> {
-        let own = table.declared().iter().map(|column| &column.name).filter(|_| self.columns.is_empty());
+        let own = table.visible_columns().map(|(_, column)| &column.name).filter(|_| self.columns.is_empty());
         let mapped = self.columns.values().flat_map(|rule| rule.from.0.iter().chain(&rule.minus));
         let filtered = self.only.keys().chain(self.except.keys()).chain(self.require.keys());
         own.chain(mapped).chain(filtered).map(String::as_str).collect()
@@ -112,7 +112,7 @@ impl Mapping {
 }
 
 pub fn column_names(table: &Table) -> String {
-    Vec::from_iter(table.declared().iter().map(|column| column.name.as_str())).join(", ")
+    Vec::from_iter(table.visible_columns().map(|(_, column)| column.name.as_str())).join(", ")
 }
 
 /// Reads each key as the flag of the same name.

@@ -205,7 +205,7 @@ impl SchemaChange {
         }
         if let Some((table, column, rule)) = Table::erasure_against_rule(&tables) {
             let (table, column) = (Name::new(&table.name), Name::new(&table.columns[column.index()].name));
-            return Err(Reason::ErasureAgainstRule { table, column, rule: Name::new(&rule.name) });
+            return Err(Reason::ErasureAgainstRule { table, column, rule: Name::new(rule) });
         }
         check_new_names(catalogue.tables(), &tables)?;
         if let Some(view) = tables.iter().find_map(|table| annotations.view(&table.name)) {

@@ -178,12 +178,15 @@ impl Table {
         own.or_else(|| tables.iter().flat_map(Self::all_rules).find(refers_to_it))
     }
 
-    /// The first column of `tables` that can be erased although a rule depends on it, with that rule.
-    pub fn erasure_against_rule(tables: &[Self]) -> Option<(&Self, ColumnId, &Rule)> {
+    /// The first column of `tables` that can be erased although a rule or a materialized view depends on it, with the name of that.
+    pub fn erasure_against_rule(tables: &[Self]) -> Option<(&Self, ColumnId, &str)> {
         (0..).map(TableId).zip(tables).find_map(|(id, table)| {
             table.erasable_columns().find_map(|erasable| {
-                let rule = erasable.cells().find_map(|cell| Self::rule_depending_on(tables, id, cell))?;
-                Some((table, erasable.column, rule))
+                let name = erasable.cells().find_map(|cell| {
+                    let rule = Self::rule_depending_on(tables, id, cell).map(|rule| &rule.name);
+                    rule.or_else(|| table.view_that_reads(cell).map(|view| &view.name))
+                })?;
+                Some((table, erasable.column, name.as_str()))
             })
         })
     }
@@ -227,7 +230,7 @@ impl RuleKind {
             condition.mentions(column) || measure.is_some_and(|measure| measure.column() == column)
         };
         match self {
-            Self::System | Self::NoUpdate | Self::NoDelete | Self::NoUpdateOf(_) => false,
+            Self::System | Self::NoUpdate | Self::NoDelete | Self::NoUpdateOf(_) | Self::Actions(_) => false,
             Self::OwnedBy(owner) => *owner == column,
             Self::Check(condition) => condition.mentions(column),
             Self::TextCheck { derived, condition } => {

@@ -226,13 +226,13 @@ pub enum Reason {
     #[error("{table}.{column} is not declared ERASABLE, so only a proposal can erase it")]
     NotErasable { table: Name, column: Name } = 224,
     /// `opens_at` is in seconds since 1970.
-    #[error("owners may erase during one minute in ten; send this again from {}", time::format(*.opens_at))]
+    #[error("nothing was erased, since members may erase during only one minute in ten; send this again in the minute from {}", time::format(*.opens_at))]
     ErasureWindowClosed { opens_at: i64 } = 225,
     #[error(
         "an ERASE names columns of text or bytes, chooses its rows by other columns, and shares a transaction only with others"
     )]
     InvalidErasure = 226,
-    #[error("{table}.{column} cannot both be erased and be relied on by the constraint {rule}")]
+    #[error("{table}.{column} cannot both be erased and be relied on by the constraint or view {rule}")]
     ErasureAgainstRule { table: Name, column: Name, rule: Name } = 227,
 }
 

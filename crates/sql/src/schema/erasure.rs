@@ -34,12 +34,12 @@ impl Schema {
         Ok(edits)
     }
 
-    /// Fails if a rule depends on a column that can be erased.
+    /// Fails if a rule or a materialized view depends on a column that can be erased.
     pub(super) fn check_erasures(&self, span: Span) -> Checked<()> {
         let Some((table, column, rule)) = Table::erasure_against_rule(&self.tables) else { return Ok(()) };
         let (table, column) = (&table.name, &table.columns[column.index()].name);
         let problem =
-            format!("{table}.{column} cannot both be erased and be relied on by the constraint {}", rule.name);
+            format!("{table}.{column} cannot both be erased and be relied on by the constraint or view {rule}");
         Err(span.mistake(problem, "keep personal text in a column of its own").of(ErrorKind::InvalidArgument))
     }
 }

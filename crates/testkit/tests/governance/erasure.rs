@@ -2,6 +2,7 @@
 
 mod answers;
 mod copies;
+mod other_features;
 mod scrubbing;
 
 use crate::*;
@@ -184,7 +185,10 @@ fn mistakes_are_explained() {
         ("ERASE note FROM payees WHERE id = 1", "not declared ERASABLE"),
         ("ERASE name FROM payees WHERE name = 'Ana'", "publish once more"),
         ("PROPOSE 'x' AS $$ ERASE paid FROM payees WHERE id = 1 $$", "can never be erased"),
-        ("PROPOSE 'x' AS $$ ERASE code FROM payees WHERE id = 1 $$", "relied on by the constraint payees_code_key"),
+        (
+            "PROPOSE 'x' AS $$ ERASE code FROM payees WHERE id = 1 $$",
+            "relied on by the constraint or view payees_code_key",
+        ),
         ("PROPOSE 'x' AS $$ ALTER TABLE payees ADD UNIQUE (name) $$", "relied on by"),
         ("PROPOSE 'x' AS $$ ALTER TABLE payees ADD CHECK (name <> 'x' OR paid > 0) $$", "relied on by"),
         ("PROPOSE 'x' AS $$ ALTER TABLE payees ADD FOR EACH (name) CHECK (sum(paid) < 9) $$", "relied on by"),

@@ -153,13 +153,6 @@ impl InteriorPage {
         Root(if let PagePlace::Memory(top) = self.place() { Some(top) } else { None })
     }
 
-    /// Puts a copy of this page, which is on the disk, in its place. `top` has the same rows, and has been shared with nobody.
-    pub fn replace_on_disk(&self, access: Access, top: Tree) -> Result<Segment, StoreError> {
-        let label = self.label();
-        let copy = Self::new(PageBody(PagePlace::Memory(top).into()), label.seal, label.prefix, label.prefix_bits);
-        copy.write_out(access).inspect(|stored| self.set_place(PagePlace::Disk(stored.clone())))
-    }
-
     /// Moves a page from memory to the disk, and returns what stands for it there. The pages below it should go first.
     pub fn write_out(&self, access: Access) -> Result<Segment, StoreError> {
         self.write_as(access, &self.resident_part())

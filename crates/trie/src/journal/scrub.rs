@@ -10,18 +10,18 @@
 //! 4. Free blocks keep anything. They are zeroed last.
 //!
 //! A version that is not saved yet may have been made before its segment was rewritten, and bring the old image back. So the first
-//! two steps are repeated after a pause, until they find nothing. The pauses also outlast the readers of older versions, whose
-//! blocks are not free before. No progress is saved, since a scrub changes only where rows are kept, and can simply begin again.
+//! two steps are repeated after a pause, until they find nothing. A pause lasts until all versions from before it have been
+//! dropped, since their blocks are not free before. No progress is saved, since a scrub changes only where rows are kept, and can simply begin again.
 
 use super::Journal;
 use crate::{
-    Root, Shape, StoreError, bits,
+    Root, Shape, Storage, StoreError, bits,
     file::Location,
     interior::{InteriorPage, OpenPage, PagePlace, Pins, Tree},
     segment::{Contents, Image, ImageBytes, LoadedImage, Segment, Spill, Tail},
     storage::Access,
 };
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Weak};
 use troth_model::{
     Malformed,
     wire::{self, Reader},
@@ -45,6 +45,8 @@ pub struct Scrub {
     pause_saves: u32,
     /// How many saves are left of the present pause.
     waits: u32,
+    /// The generation from before the present pause, whose saves are counted only once that has gone.
+    earlier: Weak<()>,
     phase: Phase,
     /// The blocks of spilled tails that the first pass has met. Any other was written after the erasures.
     old_spills: BTreeSet<Location>,
@@ -79,12 +81,13 @@ impl Phase {
 
 impl Journal {
     /// Has the next saves remove the `erased` rows from the file. The last save must have been without them.
-    /// `pause_saves` must outlast any version that is in use. It can be 0 if there is none but the saved one.
+    /// A pause takes `pause_saves` beyond the life of earlier versions. With 0 there is none, and only the saved version may be in use.
     pub fn begin_scrub(&mut self, erased: Box<dyn ErasedRows>, pause_saves: u32) {
         self.scrub = Some(Scrub {
             erased,
             pause_saves,
             waits: 0,
+            earlier: Weak::new(),
             phase: Phase::first(),
             old_spills: BTreeSet::new(),
             is_first_pass: true,
@@ -103,10 +106,11 @@ impl Journal {
         let Some(mut scrub) = self.scrub.take() else { return Ok(()) };
         scrub.bytes = 0;
         match std::mem::replace(&mut scrub.phase, Phase::Cache) {
+            phase if scrub.earlier.strong_count() > 0 => scrub.phase = phase,
             phase if scrub.waits > 0 => (scrub.phase, scrub.waits) = (phase, scrub.waits - 1),
             Phase::Segments { trie, from } => scrub.phase = self.scrub_tries(&mut scrub, shapes, trie, from)?,
             Phase::Log { first_kept } if self.copy_forward(shapes, first_kept, scrub.bytes_max)? => {
-                scrub.waits = scrub.pause_saves;
+                scrub.pause(&self.storage);
             }
             phase @ Phase::Log { .. } => scrub.phase = phase,
             Phase::Cache => {
@@ -138,7 +142,7 @@ impl Journal {
         }
         scrub.is_first_pass = false;
         if std::mem::take(&mut scrub.has_rewritten) {
-            scrub.waits = scrub.pause_saves;
+            scrub.pause(&self.storage);
             return Ok(Phase::first());
         }
         Ok(Phase::Log { first_kept: self.log.next_record() })
@@ -206,6 +210,13 @@ impl Journal {
 }
 
 impl Scrub {
+    fn pause(&mut self, storage: &Storage) {
+        if self.pause_saves > 0 {
+            self.waits = self.pause_saves;
+            self.earlier = storage.end_generation();
+        }
+    }
+
     /// Writes a page that is on the disk again if anything below it must move, and then returns what stands for it.
     fn page(&mut self, access: Access, page: &InteriorPage, stored: &Segment) -> Result<Option<Segment>, StoreError> {
         let location = stored.image_location().ok_or(Malformed("page of an interior"))?;
@@ -222,7 +233,7 @@ impl Scrub {
                 has_changed = true;
             }
         }
-        has_changed.then(|| page.replace_on_disk(access, top)).transpose()
+        has_changed.then(|| page.write_as(access, &Root(Some(top)))).transpose()
     }
 
     /// Returns a new place for the segment's rows, if its present one holds or may hold an erased row.

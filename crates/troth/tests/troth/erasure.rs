@@ -68,6 +68,8 @@ fn canaries_leave_validators_mirrors_and_backups_and_a_state_sync_outruns_their_
     site.sql(&format!("UPDATE funds SET name = '{}'", canaries[11])).expect("committed");
     let totals = "SELECT count(*), sum(amount), max(at) FROM entries FOR SYSTEM_TIME ALL";
     let before = site.rows(totals);
+    let earlier = site.sql_with(&["--save", "earlier"], "SELECT memo FROM entries WHERE id = 5000 AND memo <> ''");
+    assert_eq!(earlier.expect("verified")["rows"], json!([[canaries[6]]]));
     take_backup(&site);
     for folder in ["backup", "net/server-1/data/log", "net/server-1/data/state", "net/mirror-5"] {
         until("the canaries are stored", || !holding(&site, folder, &canaries[6..]).is_empty());
@@ -93,6 +95,9 @@ fn canaries_leave_validators_mirrors_and_backups_and_a_state_sync_outruns_their_
     assert_eq!(site.sql_with(&["--save", "answer"], search).expect("verified")["erasures"], 11);
     let verified = site.run(&["verify", "--network", "net/network.json", "--format", "json", "answer"]);
     assert_eq!(verified.expect("verified")["erasures"], 11);
+
+    let verified = site.run(&["verify", "--network", "net/network.json", "--format", "json", "earlier"]);
+    assert_eq!(verified.expect("verified")["rows"], json!([[canaries[6]]]));
 
     // One server crashes in its scrub. The log of a running epoch goes only in files of an hour, so the epoch is ended.
     site.kill([1]);

@@ -75,12 +75,17 @@ impl ErasureCheck {
 
     /// Returns the query that an answer must end with once all its rows have been read, if it needs one.
     pub fn begin(&mut self) -> Option<Query> {
-        let ledger = self.ledger.filter(|_| !self.columns.is_empty())?;
+        self.ledger.filter(|_| !self.columns.is_empty()).and_then(|ledger| self.begin_counting(ledger))
+    }
+
+    /// It stays a function so that crates/wasm/deferred.txt can name it.
+    #[inline(never)]
+    fn begin_counting(&mut self, ledger: TableId) -> Option<Query> {
         let of_column = |&(table, column): &(TableId, ColumnId)| {
             let ids = [(erasures::TABLE_ID, i64::from(table.0)), (erasures::COLUMN_ID, column.0.into())];
             Condition::And(ids.map(|(column, id)| Condition::equal(column, id.into())).into())
         };
-        let totals = Some(Totals { group_by: Vec::new(), measures: vec![Measure::Max(ColumnId::SINCE)] });
+        let totals = Some(Totals { measures: vec![Measure::Max(ColumnId::SINCE)], ..Totals::default() });
         let condition = Condition::Or(self.columns.iter().map(of_column).collect());
         self.counting = Some(Scan { totals, ..Scan::new(ledger, condition) });
         self.query()

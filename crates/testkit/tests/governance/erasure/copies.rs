@@ -27,6 +27,11 @@ impl Busy {
                 &format!("INSERT INTO payees VALUES {}", Vec::from_iter((first..first + 250).map(&mut row)).join(", ")),
             );
         }
+        network.pass("CREATE MATERIALIZED VIEW paid AS SELECT charity, sum(paid) FROM payees GROUP BY charity");
+        while network.pending_jobs() > 0 {
+            let step = network.signed_step();
+            network.include(step);
+        }
         Self { network, random, states: Vec::new() }
     }
 

@@ -9,6 +9,7 @@ use troth_trie::{Fault, MemoryBudget, Store};
 
 const ROWS: usize = 4000;
 const CANARY_BYTES: usize = 12;
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 /// The interiors have tiny pages.
 const BUDGET: MemoryBudget = MemoryBudget { cache_bytes: 4 << 20, server_bytes: 4_000_000, lent_bytes: 0 };
 
@@ -171,8 +172,27 @@ fn a_scrub_that_loses_power_anywhere_harms_nothing_and_ends_after_a_restart() {
 /// outgrow a patch, so each canary stays wherever it is unless the scrub finds it.
 #[test]
 fn a_scrub_finds_what_nothing_else_would_rewrite() {
-    for seed in 0..std::env::var("SEEDS").map_or(12, |count| count.parse().unwrap()) {
+    scrub_idle_table(12, |_| {});
+}
+
+#[test]
+fn a_scrub_finds_what_is_in_packed_images() {
+    scrub_idle_table(4, |case| {
+        case.evicts = false;
+        for _ in 0..1100 {
+            case.network.chain.commit(&[]);
+            case.save();
+        }
+        let mut file = vec![0; case.store.size_bytes() as usize];
+        case.store.read(0, &mut file).unwrap();
+        assert!(file.windows(4).filter(|bytes| *bytes == ZSTD_MAGIC).count() > 20, "the names have not been packed");
+    });
+}
+
+fn scrub_idle_table(seeds: u64, prepare: impl Fn(&mut Case)) {
+    for seed in 0..std::env::var("SEEDS").map_or(seeds, |count| count.parse().unwrap()) {
         let mut case = Case::loaded(seed);
+        prepare(&mut case);
         let database = case.network.chain.database.clone();
         // The newest rows are in the tails, which deletes can empty.
         let rows =
@@ -237,4 +257,25 @@ fn the_tail_that_a_delete_has_emptied_leaves_its_image() {
         assert_eq!(found(&store, &erased), 0);
         assert_whole(store);
     }
+}
+
+#[test]
+fn a_scrub_waits_for_a_reader_of_a_state_from_before_the_erasure() {
+    let mut case = Case::loaded(1);
+    case.evicts = false;
+    let (database, reader) = (case.network.chain.database.clone(), case.network.chain.state().clone());
+    case.network.succeed(1, "ERASE name FROM payees WHERE id BETWEEN 100 AND 199");
+    let erased = case.names[100..200].concat();
+    database.scrub_after(Duration::ZERO);
+    let mut ends_within = |saves| {
+        (0..saves).any(|_| {
+            case.network.chain.commit(&[]);
+            case.save();
+            database.unscrubbed_erasures() == 0
+        })
+    };
+    let has_ended = ends_within(400);
+    drop(reader);
+    assert!(has_ended || ends_within(400));
+    assert_eq!(found(&case.store, &erased), 0);
 }

@@ -166,3 +166,27 @@ fn foreign_keys_keep_their_actions_and_no_reserved_id_is_given_again() {
     }
     assert_eq!(ask(&postgres, "SELECT count(*) FROM pg_constraint WHERE condeferred").ok(), "1\n");
 }
+
+#[test]
+fn what_is_erased_through_the_proxy_is_in_no_dump() {
+    let site = site_on(
+        "CREATE TABLE t (id INT PRIMARY KEY, name TEXT NOT NULL CHECK (name <> ''));
+        ALTER TABLE t ALTER name SET ERASABLE; ALTER TABLE t ADD COLUMN n INT",
+    );
+    let proxy = Proxy::start(&site, &KEY);
+    proxy.psql("INSERT INTO t VALUES (1, 'Ana', 5), (2, 'Bo', 6)").ok();
+    proxy.psql("UPDATE t SET n = 7 WHERE id = 1").ok();
+    proxy.psql("ERASE name FROM t WHERE id = 1").ok();
+    assert_eq!(proxy.psql("SELECT *, erased_by(name) FROM t ORDER BY name").ok(), "1||7|1\n2|Bo|6|\n");
+    let columns = "SELECT column_name FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position";
+    assert_eq!(proxy.psql(columns).ok(), "id\nname\nn\n");
+
+    site.sql_with(&["--strict"], "SELECT count(*) FROM t").expect("verified");
+    let (postgres, loaded) = load(&site, &dump(&site, &[]));
+    assert_eq!((loaded.ok(), &*loaded.err), ("", ""));
+    assert_eq!(ask(&postgres, "SELECT * FROM t ORDER BY id").ok(), "1||7\n2|Bo|6\n");
+    assert!(ask(&postgres, "INSERT INTO t VALUES (3, '')").err.contains("check"));
+    let history = load(&site, &dump(&site, &["--history", "--table", "t", "--table", "troth_erasures"])).0;
+    assert_eq!(ask(&history, "SELECT id, name, n FROM t ORDER BY id, n").ok(), "1||5\n1||7\n2|Bo|6\n");
+    assert_eq!(ask(&history, "SELECT count(*) FROM troth_erasures").ok(), "2\n");
+}

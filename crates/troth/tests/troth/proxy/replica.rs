@@ -129,3 +129,19 @@ fn a_replica_is_not_mixed_with_another_networks_rows_or_with_anyone_elses_table(
     assert!(refused.code == 1 && refused.stderr.contains("of another network"), "{}", refused.stderr);
     assert_eq!(ask(&postgres, "TABLE a").ok(), "1|1\n");
 }
+
+#[test]
+fn an_erasure_reaches_a_replica() {
+    let site =
+        site_on("CREATE TABLE a (id INT PRIMARY KEY, name TEXT, note TEXT); ALTER TABLE a ALTER name SET ERASABLE");
+    let (proxy, postgres) = (Proxy::start(&site, &KEY), Server::start());
+    site.sql("INSERT INTO a VALUES (1, 'Ana', 'x'), (2, 'Bo', 'y')").expect("committed");
+    once(&site, &postgres);
+    site.sql("ERASE name FROM a WHERE id = 1").expect("committed");
+    once(&site, &postgres);
+    assert_eq!(ask(&postgres, "SELECT * FROM a ORDER BY id").ok(), "1||x\n2|Bo|y\n");
+    pass(&site, "ERASE note FROM a WHERE id = 2");
+    once(&site, &postgres);
+    assert_eq!(ask(&postgres, "SELECT * FROM a ORDER BY id").ok(), "1||x\n2|Bo|\n");
+    check(&proxy, &postgres, &["a"]);
+}
