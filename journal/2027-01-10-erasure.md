@@ -78,6 +78,7 @@ The review fitted erasure to materialized views, packed images, upserts, cascade
 | A copy that went on to a later height took its views, which it had not derived yet, to be whole. It ended with a wrong root. | A view keeps the height that it lacked before. |
 | A view could group by an erasable column. | The two exclude each other. |
 | A scrub assumed that no reader outlasts 64 saves. With one that did, it reported an end while 103 canaries were in the file. | Each state holds a generation, and a pause lasts until the earlier one has been dropped. |
+| An answer that was saved could lack the proof of its date, and then did not verify. Its warrant had the height of the count of erasures, and not that of the rows. The canary test failed so once, when a block came between two pages. | The warrant has the rows' height after each reply. |
 | A full quota blocked `ERASE`. | The account for rejections pays. That for revocations would have let an erasure keep a member from revoking a stolen key. |
 | A dump's `CHECK` would fail on an erased value, and be left out. | It is added as `NOT VALID`. |
 | Salts and marks showed in an import's preview, in hints, and in the warning about long values. | They are left out. |

@@ -337,6 +337,8 @@ impl PagedQuery {
             self.remaining_bytes = progress::remaining_bytes(&reply.value.pieces);
         }
         let ending = attempt.answer.accept_until_paused(reply.value);
+        // The reply that counts erasures can be as of a later height than the rows.
+        reply.warrant.as_of = attempt.answer.as_of().unwrap_or(height);
 
         self.page.failures.append(&mut reply.warrant.failures.clone());
         self.warrant = Some(match self.warrant.take() {
@@ -503,8 +505,7 @@ impl PagedQuery {
     /// Only a complete answer has a warrant, so this panics otherwise.
     pub fn finish(self) -> Warrant {
         assert!(self.is_complete(), "the answer is not complete");
-        let (warrant, answer) = (self.warrant.expect("even an empty answer takes a reply"), &self.shared.answer);
-        // The reply that counts erasures can be as of a later height than the rows.
-        Warrant { as_of: answer.as_of().unwrap_or(warrant.as_of), erasures: answer.erasures(), ..warrant }
+        let warrant = self.warrant.expect("even an empty answer takes a reply");
+        Warrant { erasures: self.shared.answer.erasures(), ..warrant }
     }
 }

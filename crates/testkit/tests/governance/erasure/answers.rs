@@ -77,6 +77,14 @@ fn a_search_of_the_past_says_that_there_have_been_erasures_since() {
     let sql = format!("SELECT id FROM payees FOR SYSTEM_TIME AS OF HEIGHT {before} WHERE name = 'name 001'");
     let mut answer = paged(&mut network, &sql, |_| {}).unwrap();
     assert_eq!((answer.take_rows().len(), answer.erasures(), answer.as_of()), (0, 2, Some(before)));
+
+    // A saved answer is dated by the height in this warrant, which must not be that of the count.
+    let troth_sql::Command::Select(plan) = troth_sql::parse(&sql, &[], network.chain.catalogue()).unwrap() else {
+        panic!("it is a query")
+    };
+    let mut reading = troth_client::PagedQuery::new(plan);
+    network.chain.complete(&mut reading).unwrap();
+    assert_eq!(reading.finish().as_of, before);
 }
 
 #[test]
