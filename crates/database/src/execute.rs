@@ -83,6 +83,8 @@ pub struct Executed {
     pub least_work: BTreeMap<i64, u64>,
     /// The bytes of each member's transactions that got a receipt.
     pub included_bytes: BTreeMap<i64, usize>,
+    /// The memory of the interior nodes that its transactions made, as the rules count it.
+    pub node_bytes: u64,
     pub in_vain: InVain,
     /// The keys that the block has revoked.
     pub revoked: BTreeSet<PublicKey>,
@@ -172,6 +174,7 @@ pub fn block(
     Ok(Executed {
         state: erase::finish_enacted(state, time, erasures)?,
         left_out,
+        node_bytes: spending.node_bytes,
         work: spending.by_member,
         least_work: spending.least_by_member,
         included_bytes,
@@ -323,6 +326,7 @@ impl Run<'_> {
         let receipt_work =
             if is_announcement { 0 } else { tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()))? };
         spending.add(signer.member, work::least(rules, candidate), tables.work.done() + receipt_work);
+        spending.node_bytes += tables.node_bytes;
         ledger.pay(signer, candidate.signer(), account, candidate.bytes().len() as u64 + tables.stored_bytes)?;
         *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();
         Ok(())

@@ -161,6 +161,7 @@ impl Import<'_> {
             window: Window::default(),
             guard: None.into(),
             is_overtaken: false.into(),
+            has_met_work_limit: false.into(),
             persists: self.args.skip_bad_lines,
         };
         if !old_batches.is_empty() {

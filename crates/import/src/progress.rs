@@ -15,15 +15,16 @@ use troth_model::{Height, Version};
 
 /// Only a batch of a single group may be larger. So many of Openhand's payments stay within the limit on work.
 const BATCH_MAX: Size = Size { rows: 1500, bytes: 200 << 10 };
-/// The same beside Openhand's materialized views, where a payment may change six groups that no other in its batch has changed.
-const BATCH_MAX_BESIDE_VIEWS: Size = Size { rows: 700, ..BATCH_MAX };
+/// The same where the rules give a transaction extra work for its changes. Beside materialized views, scattered rows need all of
+/// that for the smaller batch.
+const LARGE_BATCH_MAX: Size = Size { rows: 4000, bytes: 400 << 10 };
 /// What a batch takes of the link beyond its rows.
 const BATCH_OVERHEAD: usize = TRANSACTION_OVERHEAD + ENVELOPE_BYTES;
 /// The file is read on while at most so many batches are unsigned. The last is still being filled.
 const BATCHES_AHEAD: usize = 8;
 /// Each holds a connection.
 const ROUND_MAX: usize = 256;
-/// Three rounds narrow a full batch down to a line.
+/// Three rounds narrow the largest batch down to a line.
 const PARTS: usize = 16;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -53,6 +54,9 @@ pub struct Progress {
     /// Whether the table has materialized views, which make each row take more work.
     #[borsh(skip)]
     pub has_views: bool,
+    /// Whether new batches may be as large as [`LARGE_BATCH_MAX`].
+    #[borsh(skip)]
+    pub has_large_batches: bool,
     /// That of the rounds that were settled while a later one was on its way.
     #[borsh(skip)]
     last_commit: Option<Version>,
@@ -140,7 +144,7 @@ impl Progress {
         let size = group.size();
         if let Some(Batch { groups, signed: None, open_size: Some(so_far), stage: shared_stage }) =
             self.batches.last_mut()
-            && (*so_far + size).fits(if self.has_views { BATCH_MAX_BESIDE_VIEWS } else { BATCH_MAX })
+            && (*so_far + size).fits(if self.has_large_batches && !self.has_views { LARGE_BATCH_MAX } else { BATCH_MAX })
         {
             *so_far = *so_far + size;
             shared_stage.take_if(|shared| *shared != stage);

@@ -46,6 +46,8 @@ pub struct Sender<'a> {
     pub guard: RefCell<Option<(Condition, Version)>>,
     /// A guard has aborted a transaction, so the plan must be made again.
     pub is_overtaken: Cell<bool>,
+    /// A batch has needed too much work, so the later ones must be smaller.
+    pub has_met_work_limit: Cell<bool>,
     /// Whether to go on although every line so far was rejected.
     pub persists: bool,
 }
@@ -58,6 +60,8 @@ impl Sender<'_> {
         let mut on_their_way = FuturesOrdered::new();
         loop {
             while on_their_way.len() < ROUNDS_AT_ONCE {
+                let has_extra_work = self.light_client.catalogue().rules().extra_change_work > 0;
+                progress.has_large_batches = has_extra_work && !self.has_met_work_limit.get();
                 while progress.wants_more()
                     && let Some(group) = groups.read()?
                 {
@@ -188,7 +192,10 @@ impl Sender<'_> {
                     }
                     Fate::Expired
                 }
-                Ending::Rejected(why) => Fate::Rejected(receipt.version, why.to_string()),
+                Ending::Rejected(why) => {
+                    self.has_met_work_limit.update(|has_met| has_met || matches!(why, Reason::TooMuchWork { .. }));
+                    Fate::Rejected(receipt.version, why.to_string())
+                }
             }),
             Outcome::Expired(_) => Ok(Fate::Expired),
             Outcome::Unknown(error) => bail!("{error}; run this again to go on"),

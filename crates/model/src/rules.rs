@@ -86,8 +86,14 @@ pub struct Rules {
     pub has_erasure: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
+    /// Changing rows in their indexes may take so many units more, for as long as the changes take little memory.
+    pub extra_change_work: u64,
     /// A block takes no more transactions once it has done this much work.
     pub block_work_max: u64,
+    /// Nor does it once its changes have made so many bytes of interior nodes.
+    pub block_node_bytes_max: u64,
+    /// A block is invalid if its transactions cost more than this before any of them has run.
+    pub block_least_work_max: u64,
     /// A step of a job ends once it has done this much work, and checking one row may take as much again.
     pub job_step_work: u64,
     /// What every transaction pays for its signature and its receipt.
@@ -147,7 +153,10 @@ impl Rules {
         has_referential_actions: false,
         has_erasure: false,
         transaction_work_max: 600_000,
+        extra_change_work: 0,
         block_work_max: 2_000_000,
+        block_node_bytes_max: u64::MAX,
+        block_least_work_max: 2_000_000,
         job_step_work: 0,
         work_per_transaction: 64,
         transaction_bytes_per_work: 4,
@@ -209,6 +218,9 @@ impl Rules {
         has_conditional_writes: true,
         has_referential_actions: true,
         has_erasure: true,
+        extra_change_work: 1_800_000,
+        block_work_max: 3_000_000,
+        block_node_bytes_max: 38_000_000,
         ..*Self::V3
     };
 

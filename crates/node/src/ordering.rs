@@ -200,7 +200,8 @@ impl Orderer {
         let estimate = |member, transaction: &_| shares.estimate(self.0.terms.rules, member, transaction);
         let overdue = excluded.filter(|_| self.0.back_pressure.is_on());
         let overdue = overdue.map(|excluded| self.0.mempool.overdue_work(excluded, estimate)).unwrap_or_default();
-        let allowance = shares.allowance(|allowance| self.0.back_pressure.restrict(allowance, time, &overdue));
+        let allowance =
+            shares.allowance(self.0.terms.rules, |allowance| self.0.back_pressure.restrict(allowance, time, &overdue));
         let (lane_bytes_max, throttles) = (self.lane_bytes_max(&slot), self.0.throttles.lock().clone());
         let lane_bytes = |signer: &Signer| match throttles.get(signer) {
             _ if signer.is_server() => Announcement::TRANSACTION_BYTES_MAX,
@@ -321,6 +322,7 @@ impl Orderer {
         shares.note_back_pressure(self.0.back_pressure.is_on());
         shares.observe_bytes(&executed.work, &executed.included_bytes, &executed.in_vain.unfitted_bytes);
         shares.observe(&executed.work, &executed.least_work);
+        shares.observe_nodes(executed.total_work(), executed.node_bytes);
     }
 
     /// Call it once the mempool is rid of what the block has made inadmissible.

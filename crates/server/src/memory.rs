@@ -298,7 +298,7 @@ mod tests {
         // The largest block that the log can keep has as many transactions as its work allows, and each costs at least 96.
         let kept_bytes = 2
             * troth_node::consensus::UNACKNOWLEDGED_BLOCKS_MAX.get() as u64
-            * (block_bytes + 192 * (troth_database::work::BLOCK_MAX / 96));
+            * (block_bytes + 192 * (troth_model::Rules::NEWEST.block_least_work_max / 96));
         let blocks_bytes = kept_bytes
             + FORWARDING_RESERVE_BYTES
             + LOG_RESERVE_BYTES

@@ -1,5 +1,6 @@
 //! What a transaction's budget allows. These tests count units, and `crates/database/examples/costliest` times them.
 
+use std::ops::RangeInclusive;
 use troth_database::work;
 use troth_model::{ColumnId, Comparison, Condition, Ending, Expression, Reason, Rules, Statement, TableId, Value};
 use troth_testkit::{
@@ -167,7 +168,15 @@ fn a_look_up_is_charged_for_its_own_path_and_not_for_the_longest() {
 /// These are the figures for a small table in docs/sql.md, under "The limit on work".
 #[test]
 fn the_documented_limit_is_the_real_one() {
-    let mut test_chain = TestChain::new(&[SCHEMA, SOLVENCY].concat());
+    limits_are(Rules::V3, 2000, 600_000..=600_000);
+    limits_are(Rules::V4, 8000, 1_800_000..=2_400_000);
+}
+
+/// A transaction can update `updated_rows`, but for twice as many it is rejected at `update_limit`.
+fn limits_are(rules: &'static Rules, updated_rows: u32, update_limit: RangeInclusive<u64>) {
+    let mut schema = troth_sql::Schema::with_rules(rules);
+    schema.read(&[SCHEMA, SOLVENCY].concat()).unwrap();
+    let mut test_chain = TestChain::with_catalogue(schema.finish());
     assert_eq!(test_chain.write(1, "INSERT INTO funds (id, charity) VALUES (0, 1)"), Ending::Committed);
     let row = |id: u64| format!("({id}, 1, 0, 'donation', {id}, {}, {id}, 1, 1, '{id:48}')", id * 7919);
     for first in (0..100_000).step_by(4000) {
@@ -176,10 +185,11 @@ fn the_documented_limit_is_the_real_one() {
     }
     let update = |rows: u32| format!("UPDATE entries SET amount = amount + 1 WHERE id < {rows}");
     let read = |rows: u32| format!("DELETE FROM entries WHERE id < {rows} AND memo = ''");
-    for (fits, too_large) in [(update(2000), update(4000)), (read(60_000), read(100_000))] {
+    let updates = (update(updated_rows), update(2 * updated_rows), update_limit);
+    for (fits, too_large, limits) in [updates, (read(60_000), read(100_000), 600_000..=600_000)] {
         assert_eq!(test_chain.write(1, &fits), Ending::Committed, "{fits}");
         let Ending::Rejected(reason) = test_chain.write(1, &too_large) else { panic!("{too_large} committed") };
-        assert_eq!(reason, Reason::TooMuchWork { limit: 600_000 });
+        assert!(matches!(reason, Reason::TooMuchWork { limit } if limits.contains(&limit)), "{reason}");
         assert!(reason.to_string().contains("split it"), "{reason}");
     }
 }

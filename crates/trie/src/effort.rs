@@ -28,6 +28,8 @@ pub struct Effort {
     pub branches: u32,
     /// The length of those branches' seals, in all.
     pub branch_seal_bytes: u32,
+    /// Whether no other waiting change is in the segment.
+    pub is_first_in_segment: bool,
     /// The length of the segment's seal.
     pub segment_seal_bytes: u32,
     /// The weight of the segments that no earlier change needed to read: its own, and any that a delete unites with it.
@@ -92,6 +94,7 @@ struct Changed {
     weight: u32,
     /// The weight if only deletes count. An insert may be rolled back, or stray from the segment's prefix.
     least_weight: u32,
+    is_reached: bool,
     is_read: bool,
     rehashed_weight: u32,
     has_split: bool,
@@ -133,6 +136,7 @@ impl Forecast {
         effort.segment_seal_bytes = segment.label().seal.len() as u32;
 
         let (changed, wanted) = self.changed(segment);
+        effort.is_first_in_segment = !std::mem::replace(&mut changed.is_reached, true);
         let weight = rule::weight(row);
         if deletes {
             changed.weight = changed.weight.saturating_sub(weight);
@@ -240,6 +244,7 @@ impl Forecast {
             Changed {
                 weight,
                 least_weight: weight,
+                is_reached: false,
                 is_read: false,
                 rehashed_weight: 0,
                 has_split: false,

@@ -24,12 +24,16 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_database::work;
+use troth_model::Rules;
 use world::World;
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
 
-const TIME_MAX: Duration = Duration::from_millis(500);
+/// With its extra work for changes.
+const UNITS_MAX: u64 = work::TRANSACTION_MAX + Rules::NEWEST.extra_change_work;
+/// The documented bound is 500 ms for 600,000 units.
+const TIME_MAX: Duration = Duration::from_millis(500 * UNITS_MAX / 600_000);
 /// Building a world takes far longer than running a transaction, so each world is used for several.
 const TRANSACTIONS_PER_WORLD: usize = 8;
 const SCORES: [&str; 4] = ["CPU time per unit", "CPU time", "memory per unit", "memory"];
@@ -147,7 +151,7 @@ fn measure(world: &World, case: &Case, runs: usize) -> Cost {
             Cost { units, time: cpu_time() - began, peak_bytes: ALLOCATOR.peak_usage().saturating_sub(resident) }
         };
         cost = run();
-        if shrink == 1 || cost.time > 2 * TIME_MAX || cost.units >= work::TRANSACTION_MAX {
+        if shrink == 1 || cost.time > 2 * TIME_MAX || cost.units >= UNITS_MAX {
             return (1..runs).map(|_| run()).chain([cost]).min_by_key(|cost| cost.time).expect("there is one");
         }
     }

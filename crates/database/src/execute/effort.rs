@@ -31,6 +31,12 @@ const COMB_WEIGHT_PER_UNIT: u64 = 8;
 const UNITS_TO_LOOK_UP: u64 = 8;
 /// No path to an integer key is longer. The top of such a path is in the processor's cache.
 const USUAL_DEPTH_MAX: u32 = 64;
+/// These three are apart from the node's seal and prefix, and from the change's key.
+const BRANCH_BYTES: u64 = 80;
+const SEGMENT_BYTES: u64 = 232;
+const WAITING_BYTES: u64 = 48;
+/// Many rows that go into one segment make new ones, in proportion to their length.
+const ROW_BYTES_PER_NODE_BYTE: u64 = 8;
 
 /// Entering a segment whose base takes `bytes`. It may have to be read, decompressed and copied into the cache.
 pub fn of_entering(bytes: u32) -> u64 {
@@ -66,6 +72,26 @@ pub fn of_change(shape: &Shape, key: &[u8], inserted_bytes: usize, effort: Effor
         + 2 * of_opening(effort.opened)
         + UNITS_TO_WRITE_A_COMB * u64::from(effort.combs_written)
         + u64::from(effort.comb_weight_written) / COMB_WEIGHT_PER_UNIT
+}
+
+/// About the memory that a change takes in the interior, and while it waits. From rules 4 on, this is part of the rules.
+///
+/// A change copies its path and its segment, unless an earlier one has. Each segment that it splits off also needs a branch.
+pub fn node_bytes(key: &[u8], row_bytes: usize, effort: Effort) -> u64 {
+    let key_bytes = key.len() as u64;
+    let label_bytes = key_bytes + u64::from(effort.segment_seal_bytes);
+    let split_off = u64::from(effort.split_pages.unwrap_or(0)) + u64::from(effort.chained_segments);
+    let path_bytes = u64::from(effort.branches) * (BRANCH_BYTES + key_bytes) + u64::from(effort.branch_seal_bytes);
+    let own_bytes = match effort.is_first_in_segment {
+        true => SEGMENT_BYTES + label_bytes,
+        false => WAITING_BYTES + key_bytes + row_bytes as u64 / ROW_BYTES_PER_NODE_BYTE,
+    };
+    path_bytes + own_bytes + split_off * (SEGMENT_BYTES + BRANCH_BYTES + 2 * label_bytes)
+}
+
+/// The same if no two changes share a segment.
+pub fn node_bytes_max(key: &[u8], effort: Effort) -> u64 {
+    node_bytes(key, 0, Effort { is_first_in_segment: true, ..effort })
 }
 
 /// Each look-up pays for its own path. Were it charged by the trie's longest, one writer could make everybody's dear.

@@ -11,9 +11,10 @@ use std::collections::BTreeMap;
 use troth_model::{Reason, Rules, SignedTransaction};
 use troth_trie::Shape;
 
-/// No version of the rules lets a transaction do more. It is for estimates: execution goes by [`Rules::transaction_work_max`].
+/// No version of the rules gives a transaction more. It is for estimates: execution goes by [`Rules::transaction_work_max`].
+/// [`Rules::extra_change_work`] comes on top.
 pub const TRANSACTION_MAX: u64 = Rules::NEWEST.transaction_work_max;
-/// No version of the rules lets a block do more. It is for estimates: execution and validity go by [`Rules::block_work_max`].
+/// No version of the rules lets a block do more. It is for estimates: execution goes by [`Rules::block_work_max`].
 pub const BLOCK_MAX: u64 = Rules::NEWEST.block_work_max;
 
 /// What a transaction costs before its statements run: its signature, its receipt, and its bytes on every wire.
@@ -55,17 +56,20 @@ pub(super) struct Spending<'a> {
     rules: &'a Rules,
     allowance: &'a Allowance,
     total: u64,
+    /// See [`Rules::block_node_bytes_max`].
+    pub node_bytes: u64,
     pub by_member: BTreeMap<i64, u64>,
     pub least_by_member: BTreeMap<i64, u64>,
 }
 
 impl<'a> Spending<'a> {
     pub fn within(rules: &'a Rules, allowance: &'a Allowance) -> Self {
-        Self { rules, allowance, total: 0, by_member: BTreeMap::new(), least_by_member: BTreeMap::new() }
+        Self { rules, allowance, total: 0, node_bytes: 0, by_member: BTreeMap::new(), least_by_member: BTreeMap::new() }
     }
 
     pub fn is_full(&self) -> bool {
         self.total >= self.rules.block_work_max.min(self.allowance.block)
+            || self.node_bytes >= self.rules.block_node_bytes_max
     }
 
     pub fn has_room_for(&self, member: i64) -> bool {
@@ -89,6 +93,8 @@ impl<'a> Spending<'a> {
 pub(crate) struct Work {
     done: u64,
     most: u64,
+    /// The part of `most` that [`Self::extend`] has added.
+    extra: u64,
     meter: Meter,
 }
 
@@ -120,7 +126,18 @@ impl Work {
     }
 
     pub fn metered(most: u64, meter: Meter) -> Self {
-        Self { done: 0, most, meter }
+        Self { done: 0, most, extra: 0, meter }
+    }
+
+    /// Raises the limit by `work`, as far as that comes to no more than `extra_max` in all.
+    pub fn extend(&mut self, work: u64, extra_max: u64) {
+        let more = work.min(extra_max - self.extra);
+        (self.most, self.extra) = (self.most.saturating_add(more), self.extra + more);
+    }
+
+    /// Takes back what [`Self::extend`] has added. If that has been used, any further work fails.
+    pub fn take_back_extra(&mut self) {
+        self.most = (self.most - std::mem::take(&mut self.extra)).max(self.done);
     }
 
     /// What follows still counts against the block. The caller must bound it.
@@ -155,4 +172,22 @@ fn no_version_of_the_rules_exceeds_the_estimates() {
     for rules in Rules::ALL {
         assert!(rules.transaction_work_max <= TRANSACTION_MAX && rules.block_work_max <= BLOCK_MAX, "{rules:?}");
     }
+}
+
+#[test]
+fn a_block_is_full_at_its_limit_on_nodes_only_from_rules_4_on() {
+    let whole = Allowance::WHOLE;
+    let has_room = |rules, node_bytes| Spending { node_bytes, ..Spending::within(rules, &whole) }.has_room_for(0);
+    let most = Rules::V4.block_node_bytes_max;
+    assert!(has_room(Rules::V4, most - 1) && !has_room(Rules::V4, most) && has_room(Rules::V3, 9 * most));
+}
+
+#[test]
+fn extra_work_that_is_taken_back_stays_charged() {
+    let mut work = Work::up_to(10);
+    work.extend(50, 30);
+    assert!(work.charge(25).is_ok());
+    work.take_back_extra();
+    assert!(matches!(work.charge(1), Err(Failure::Rejected(Reason::TooMuchWork { limit: 25 }))));
+    assert_eq!(work.done(), 25);
 }

@@ -6,7 +6,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 use troth_model::{SignedTransaction, Statement, Transaction, Value};
-use troth_trie::{Effort, Storage};
+use troth_trie::Storage;
 
 /// The most that one byte of a transaction can take once it is decoded.
 const DECODED_BYTES_PER_BYTE: usize = 72;
@@ -14,9 +14,6 @@ const DECODED_BYTES_PER_BYTE: usize = 72;
 const FIXED_BYTES: usize = 32 + 16 + 64;
 /// The part of [`LightBlock::DECODED_BYTES`] that is kept for [`Meter::decode`].
 const UNEXPECTED_BYTES_MAX: u64 = 100_000;
-/// These two are apart from the node's seal and prefix.
-const BRANCH_BYTES: u64 = 80;
-const SEGMENT_BYTES: u64 = 232;
 
 /// What a block may take without recalling the loan.
 pub struct LightBlock;
@@ -92,10 +89,9 @@ impl Meter {
         }
     }
 
-    /// Call it before a change is applied.
-    pub fn note_change(&self, key: &[u8], effort: &Effort) {
+    /// Call it before a change is applied that makes `more` bytes of interior nodes.
+    pub fn note_change(&self, more: u64) {
         let Some(watch) = &self.0 else { return };
-        let more = node_bytes_max(key, effort);
         let all = watch.earlier_node_bytes + watch.node_bytes.fetch_add(more, Relaxed) + more;
         let is_lent = watch.storage.budget().lent_bytes > 0;
         let withheld = if is_lent { all.saturating_sub(LightBlock::NODE_BYTES) } else { 0 };
@@ -134,13 +130,4 @@ fn inserts_bytes(transaction: &Transaction) -> Option<usize> {
         _ => None,
     };
     Some(size_of::<Transaction>() + bytes_of(statements) + statements.iter().map(of_statement).sum::<Option<usize>>()?)
-}
-
-/// A change copies its path and its segment. Each segment that it splits off also needs a branch.
-fn node_bytes_max(key: &[u8], effort: &Effort) -> u64 {
-    let label_bytes = key.len() as u64 + u64::from(effort.segment_seal_bytes);
-    let split_off = u64::from(effort.split_pages.unwrap_or(0)) + u64::from(effort.chained_segments);
-    let path_bytes =
-        u64::from(effort.branches) * (BRANCH_BYTES + key.len() as u64) + u64::from(effort.branch_seal_bytes);
-    path_bytes + SEGMENT_BYTES + label_bytes + split_off * (SEGMENT_BYTES + BRANCH_BYTES + 2 * label_bytes)
 }

@@ -5,7 +5,7 @@ use crate::{
     source::{Input, Source},
 };
 use std::collections::BTreeMap;
-use troth_model::Value;
+use troth_model::{Rules, Value};
 
 fn single(line: u64) -> Gathered {
     let readable = Group { lines: vec![line], rows: vec![vec![(line as i64).into()]] };
@@ -15,17 +15,20 @@ fn single(line: u64) -> Gathered {
 /// A rejected batch is sent again in parts, which doubles the work.
 #[test]
 fn a_full_batch_of_payments_leaves_room_for_the_longer_paths_of_a_large_table() {
-    let catalogue = troth_testkit::openhand::catalogue(troth_testkit::openhand::Rules::Plain);
-    let entries = catalogue.find("entries").unwrap().0;
     let payment = |n: i64| {
         let id = n.wrapping_mul(0x1e37_79b9_7f4a_7c15) & i64::MAX;
         let numbers = [id, 0, n % 50, 1, id % 99_991, 1_800_000_000 + n * 900, id % 997, n % 12, id % 61];
         Vec::from_iter(numbers.map(Value::Int).into_iter().chain(["".into()]))
     };
-    let rows = Vec::from_iter((0..BATCH_MAX.rows as i64 * 4 / 3).map(payment));
-    let rehearsal = troth_database::Rehearsal::new(catalogue, entries).unwrap();
-    assert!(!rehearsal.is_too_much_work(&rows).unwrap());
-    assert!(rehearsal.is_too_much_work(&Vec::from_iter((0..5000).map(payment))).unwrap());
+    for (rules, most) in [(Rules::V3, BATCH_MAX), (Rules::V4, LARGE_BATCH_MAX)] {
+        let mut schema = troth_sql::Schema::with_rules(rules);
+        schema.read(troth_testkit::openhand::SCHEMA).unwrap();
+        let catalogue = schema.finish();
+        let entries = catalogue.find("entries").unwrap().0;
+        let rehearsal = troth_database::Rehearsal::new(catalogue, entries).unwrap();
+        let is_too_much = |rows| rehearsal.is_too_much_work(&Vec::from_iter((0..rows as i64).map(payment))).unwrap();
+        assert!(!is_too_much(most.rows * 4 / 3) && is_too_much(most.rows * 10 / 3), "{rules:?}");
+    }
 }
 
 #[test]

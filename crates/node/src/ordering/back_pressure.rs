@@ -22,9 +22,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 use troth_database::{Allowance, work};
-use troth_model::{Height, Timestamp};
+use troth_model::{Height, Rules, Timestamp};
 
-const BACKLOG_MAX: u64 = work::BLOCK_MAX;
+/// It is about a second at the default `limits.work_per_s`.
+const BACKLOG_MAX: u64 = 2_000_000;
 /// A running validator repeats its newest signature, and any warning or word of congestion, twice a second.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// A validator that returns is excused for this long. Each block that it signs adds two thirds of that block's own time, up to
@@ -36,7 +37,7 @@ const WARN_AFTER: Duration = Duration::from_secs(2);
 const ENFORCE_AFTER: Duration = Duration::from_secs(3);
 /// A leader that is further over its part gets first votes only for empty blocks. An honest one never plans to be more
 /// than a block over it, so it would have to overrun by three of the costliest blocks before it has executed one.
-const LEADER_DEBT_MAX: u64 = 3 * (work::BLOCK_MAX + work::TRANSACTION_MAX);
+const LEADER_DEBT_MAX: u64 = 3 * (work::BLOCK_MAX + work::TRANSACTION_MAX + Rules::NEWEST.extra_change_work);
 /// One member gets at most one part in so many, so that a lone import is borne by a far slower machine.
 const MEMBER_PARTS: u64 = 7;
 /// A member's unused time is saved up to this much, which outlasts the rounds of f faulty leaders in a row.

@@ -16,6 +16,12 @@ const WINDOW_BYTES_MIN: usize = 32 << 10;
 const WINDOW_BYTES_PER_BLOCK: usize = 8 << 10;
 /// Under back-pressure a member reaches its limit with about one part in so many of its usual share.
 const BACK_PRESSURE_PARTS: u64 = 8;
+/// The changes of a smaller block share fewer nodes, so it tells little of a full one.
+const LARGE_BLOCK_WORK: u64 = 1_000_000;
+/// A leader aims at this part of the limit on nodes, since what does not fit is logged in vain.
+const NODES_FILLED: f64 = 0.95;
+/// However scattered one member's changes are, the next block may be large enough to tell whether the others' are too.
+const WORK_PER_NODE_BYTE_MIN: f64 = 0.035;
 
 #[derive(Clone)]
 pub struct BlockShares {
@@ -28,6 +34,8 @@ pub struct BlockShares {
     cost_ratios: BTreeMap<i64, f64>,
     /// How many bytes of each of its lanes may be proposed, for a member whose last ones were logged in vain.
     windows: BTreeMap<i64, usize>,
+    /// In the last large block. Scattered changes reach a block's limit on nodes before its limit on work.
+    work_per_node_byte: f64,
 }
 
 impl BlockShares {
@@ -39,6 +47,7 @@ impl BlockShares {
             recent: BTreeMap::new(),
             cost_ratios: BTreeMap::new(),
             windows: BTreeMap::new(),
+            work_per_node_byte: 1.0,
         }
     }
 
@@ -79,6 +88,13 @@ impl BlockShares {
         }
     }
 
+    /// Takes all the work of one block, and the bytes of the nodes that it made.
+    pub fn observe_nodes(&mut self, work: u64, node_bytes: u64) {
+        if work >= LARGE_BLOCK_WORK {
+            self.work_per_node_byte = (work as f64 / node_bytes.max(1) as f64).max(WORK_PER_NODE_BYTE_MIN);
+        }
+    }
+
     pub fn windows(&self) -> &BTreeMap<i64, usize> {
         &self.windows
     }
@@ -87,13 +103,15 @@ impl BlockShares {
     pub fn estimate(&self, rules: &Rules, member: i64, transaction: &SignedTransaction) -> u64 {
         let least = work::least(rules, transaction);
         let likely = least as f64 * self.cost_ratios.get(&member).copied().unwrap_or(1.0);
-        (likely as u64).clamp(least, least + rules.transaction_work_max)
+        (likely as u64).clamp(least, least + rules.transaction_work_max + rules.extra_change_work)
     }
 
     /// `restrict` may lower it. It travels in the block, so it names only the members that have done the most.
-    pub fn allowance(&self, restrict: impl FnOnce(&mut Allowance)) -> Allowance {
+    pub fn allowance(&self, rules: &Rules, restrict: impl FnOnce(&mut Allowance)) -> Allowance {
         let member = self.member_work.saturating_mul(2);
-        let mut allowance = Allowance { block: work::BLOCK_MAX, member, used: self.recent.clone() };
+        let fitting = rules.block_node_bytes_max as f64 * self.work_per_node_byte * NODES_FILLED;
+        let block = rules.block_work_max.min(fitting as u64);
+        let mut allowance = Allowance { block, member, used: self.recent.clone() };
         restrict(&mut allowance);
         let mut used = Vec::from_iter(allowance.used);
         used.sort_by_key(|&(_, work)| Reverse(work));
@@ -106,12 +124,25 @@ impl BlockShares {
 fn a_member_that_always_takes_all_it_may_settles_at_its_share() {
     let mut shares = BlockShares::new(1000);
     let mut take = |overrun: u64| {
-        let Allowance { member, used, .. } = shares.allowance(|_| {});
+        let Allowance { member, used, .. } = shares.allowance(Rules::NEWEST, |_| {});
         let left = member.saturating_sub(used.get(&1).copied().unwrap_or(0));
         shares.observe(&[(1, left + overrun)].into(), &BTreeMap::new());
         left
     };
     assert_eq!([0, 0, 0, 3000, 0, 0].map(&mut take), [2000, 1000, 1000, 1000, 0, 750]);
+}
+
+#[test]
+fn a_leader_allows_only_as_much_work_as_has_lately_fitted_in_the_limit_on_nodes() {
+    let mut shares = BlockShares::new(1000);
+    let mut after = |work, node_bytes| {
+        shares.observe_nodes(work, node_bytes);
+        [Rules::V3, Rules::V4].map(|rules| shares.allowance(rules, |_| {}).block / 10_000)
+    };
+    assert_eq!(after(1000, 1_000_000), [200, 300]);
+    assert_eq!(after(2_100_000, 38_000_000), [200, 199]);
+    assert_eq!(after(1_000_000, 70_000_000), [200, 126]);
+    assert_eq!(after(1_260_000, 10_000_000), [200, 300]);
 }
 
 #[test]

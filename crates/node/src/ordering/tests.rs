@@ -111,7 +111,7 @@ fn a_block_with_any_flaw_gets_no_vote() {
     assert_eq!(voter.flaw(&[malformed()], |_| {}), Some(Flaw::Signature));
     assert_eq!(voter.flaw(&[], |head| head.time = Timestamp(0)), Some(Flaw::Time));
     assert_eq!(voter.flaw(&[], |head| head.last_filled[1] = Height(1)), Some(Flaw::LastFilled));
-    let most = (work::BLOCK_MAX / work::least(Rules::NEWEST, &good)) as usize;
+    let most = (Rules::NEWEST.block_least_work_max / work::least(Rules::NEWEST, &good)) as usize;
     assert_eq!(voter.flaw(&vec![good.clone(); most + 1], |_| {}), Some(Flaw::TooMuchWork));
     assert_eq!(voter.flaw(&vec![good; most], |_| {}), None);
 }
@@ -194,7 +194,7 @@ fn a_members_transactions_are_proposed_at_what_its_last_ones_cost() {
 fn a_leader_proposes_no_more_work_than_a_valid_block_holds() {
     let limits =
         Limits { block_bytes: crate::block::BODY_BYTES_MAX, member_work: work::BLOCK_MAX, ..Limits::default() };
-    let most = Rules::NEWEST.block_work_max / work::least(Rules::NEWEST, &transaction(SOON));
+    let most = Rules::NEWEST.block_least_work_max / work::least(Rules::NEWEST, &transaction(SOON));
     let all = Vec::from_iter((SOON..SOON + most + 2).map(transaction));
     assert_eq!(Fixture::with_limits(&limits).lead(&all).len() as u64, most);
 }

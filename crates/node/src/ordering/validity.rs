@@ -53,7 +53,7 @@ pub fn count_affordable(rules: &Rules, transactions: &[SignedTransaction]) -> us
     let mut total = 0;
     let fits = |transaction: &&SignedTransaction| {
         total += work::least(rules, transaction);
-        total <= rules.block_work_max
+        total <= rules.block_least_work_max
     };
     transactions.iter().take_while(fits).count()
 }

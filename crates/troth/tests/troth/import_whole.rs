@@ -132,7 +132,7 @@ fn a_group_too_large_for_a_transaction_is_refused_before_anything_is_sent() {
 fn a_group_that_takes_too_much_work_is_refused_before_anything_is_sent() {
     let mut site = Site::new();
     let indexes = ["amount", "tag", "tag, amount", "amount, tag", "tag, entry", "amount, entry"];
-    let indexes = indexes.map(|columns| format!("CREATE INDEX ON entries ({columns});")).concat();
+    let indexes = indexes.map(|columns| format!("CREATE INDEX ON entries ({columns});")).concat().repeat(4);
     let columns = "id BIGINT PRIMARY KEY, entry BIGINT REFERENCES heads (id), amount BIGINT NOT NULL, tag TEXT";
     let entries = format!("CREATE TABLE entries ({columns}, UNIQUE (entry, tag) {BALANCED}); {indexes}");
     site.write("schema.sql", format!("CREATE TABLE heads (id BIGINT PRIMARY KEY); {entries}"));

@@ -193,3 +193,12 @@ fn committed(outcome: Outcome) -> Receipt {
         other => panic!("{other:?}"),
     }
 }
+
+#[test]
+fn one_transaction_inserts_5000_of_openhands_payments() {
+    let site = Site::openhand(1);
+    let row = |id: u64| format!("({id}, 1, 7, 'payment', {id}, '2026-03-14', {id}, {}, {}, 'pumps')", id % 20, id % 50);
+    site.write("many.sql", format!("INSERT INTO entries VALUES {};", Vec::from_iter((1..=5000).map(row)).join(",")));
+    let outcome = site.run(&Site::sql_args(&["-f", "many.sql"])).lines().remove(0);
+    assert_eq!(outcome["status"], "committed", "{outcome}");
+}

@@ -39,16 +39,6 @@ fn a_new_client_sees_a_column_that_was_just_added_although_its_server_lags() {
     assert_eq!(answer["rows"], json!([[1, null]]), "G83: it is shown an earlier height");
 }
 
-#[test]
-#[should_panic(expected = "PR3:")]
-fn one_transaction_inserts_5000_of_openhands_payments() {
-    let site = Site::openhand(1);
-    let row = |id: u64| format!("({id}, 1, 7, 'payment', {id}, '2026-03-14', {id}, {}, {}, 'pumps')", id % 20, id % 50);
-    site.write("many.sql", format!("INSERT INTO entries VALUES {};", Vec::from_iter((1..=5000).map(row)).join(",")));
-    let outcome = site.run(&Site::sql_args(&["-f", "many.sql"])).lines().remove(0);
-    assert_ne!(outcome["code"], "too_much_work", "PR3: each lies in nine indexes");
-}
-
 /// 8 MiB is the default budget in browsers and on phones.
 #[test]
 #[should_panic(expected = "G50:")]
