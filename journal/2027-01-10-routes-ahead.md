@@ -22,7 +22,7 @@ Reading the code showed two more causes. Only a block's first 512 KB were read a
 | **Hand over the branches on each key's way** | Chosen. They depend only on the parent state, and a route that does not match its key and root is ignored |
 
 A batch of up to 128 rows descends each trie once, a level at a time, so its keys share the upper branches and the locks of pages. The same threads find out whether each primary key is free, as far as memory tells.
-A block is now decoded and read ahead in windows of 512 KB, so it holds no more decoded bytes than before. Routes take at most 4 MB more, and the batches that are being made.
+A block is now decoded and read ahead in windows of 512 KB, so it holds no more decoded bytes than before. Routes take at most 8 MB more, and the batches that are being made.
 A transaction gets routes and sums only for as many rows as its least charge covers, since it may fail at once.
 
 ## Wrong guesses

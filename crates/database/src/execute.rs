@@ -72,6 +72,11 @@ const DECODED_AHEAD_BYTES_MAX: usize = SignedTransaction::BYTES_MAX;
 const DECODED_BYTES_PER_THREAD_MIN: usize = 128 << 10;
 /// Enough to keep eight threads busy. With more, the reads that the tries will need would wait behind them.
 const BATCHES_AHEAD: usize = 8;
+/// With so many threads, the windows that have run are merged while the next one runs. Fewer would seldom be idle, and it
+/// takes more CPU.
+const EARLY_MERGE_THREADS_MIN: usize = 6;
+/// That ends once the block has made so many bytes of nodes, since it holds two versions of them.
+const EARLY_MERGE_NODE_BYTES_MAX: u64 = 24_000_000;
 
 pub struct Executed {
     pub state: State,
@@ -239,13 +244,25 @@ impl Run<'_> {
         signers: &[Result<Signer, Inadmissible>],
         read_ahead: &ReadAhead,
     ) -> Result<(), StoreError> {
+        let merges_early = rayon::current_num_threads() >= EARLY_MERGE_THREADS_MIN
+            && self.spending.node_bytes <= EARLY_MERGE_NODE_BYTES_MAX
+            && read_ahead.batches() > 0;
+        let merges = if merges_early { tables.early_merges() } else { Vec::new() };
+        let mut merged = Ok::<_, StoreError>(Vec::new());
         rayon::in_place_scope(|scope| {
             // This thread takes one batch itself, so a small block wakes no other.
             let mut unassigned = 1..read_ahead.batches();
             let mut assign = |batches| {
                 unassigned.by_ref().take(batches).for_each(|_| scope.spawn(|_| _ = read_ahead.prepare_next()));
             };
-            assign(BATCHES_AHEAD);
+            if merges.is_empty() {
+                assign(BATCHES_AHEAD);
+            } else {
+                // Batches that were assigned later would wait behind the merges.
+                assign(usize::MAX);
+                let merges = merges.into_par_iter().with_max_len(1);
+                scope.spawn(|_| merged = merges.map(|(trie, merge)| Ok((trie, merge.run()?))).collect());
+            }
             let mut batch = 0;
             for (place, candidate, transaction) in window {
                 while read_ahead.is_due(batch, place) {
@@ -262,8 +279,9 @@ impl Run<'_> {
                 tables.routes.skip_to(place);
                 self.run_one(tables, place, candidate, signers[place], transaction)?;
             }
-            Ok(())
-        })
+            Ok::<_, StoreError>(())
+        })?;
+        merged.map(|merged| merged.into_iter().for_each(|(trie, merged)| tables.adopt(trie, merged)))
     }
 
     /// Runs the candidate at this place if it may be included, and records its receipt.

@@ -100,3 +100,33 @@ fn a_block_holds_over_15000_rows_whose_ids_grow_with_time() {
     assert!(executed.total_work() >= rules.block_work_max && executed.node_bytes < rules.block_node_bytes_max);
     assert!(rows > 15_000, "{rows}");
 }
+
+/// With many threads, a block's first windows are merged while its later ones run.
+#[test]
+fn a_large_block_has_the_same_result_on_one_thread_as_on_many() {
+    let mut test_chain = openhand(Rules::V4, scattered);
+    let transaction = |n: i64| {
+        let first = STORED_ROWS + 150 * n;
+        // Some repeat a key of an earlier one after many rows, and are rolled back.
+        let repeated = (n % 5 == 4).then(|| entry(first, scattered(first - 300), false));
+        let rows = (first..first + 150).map(|n| entry(n, scattered(n), n % 7 == 0)).chain(repeated);
+        let others = match n % 8 {
+            0 => format!("DELETE FROM entries WHERE id = {}", scattered(first - 3000)),
+            3 if n > 50 => format!("DELETE FROM entries WHERE party = {n} AND amount = 0"),
+            _ => format!("UPDATE entries SET amount = amount + 1 WHERE id = {}", scattered(first - 4000)),
+        };
+        let padding = format!("DELETE FROM entries WHERE id = -1 AND memo = '{}'", "a".repeat(8000));
+        [insert(&test_chain, rows), test_chain.statements(&others), test_chain.statements(&padding)].concat()
+    };
+    let block = Vec::from_iter((0..90).map(transaction));
+    let block = Vec::from_iter(block.into_iter().map(|statements| test_chain.sign(&TestChain::key(1), statements)));
+    let time = test_chain.header().time.after(TestChain::BLOCK_INTERVAL);
+    let [one, many] = [1, 8].map(|threads| {
+        let execute = || test_chain.database.execute(test_chain.state(), test_chain.header(), time, &block).unwrap();
+        let executed = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(execute);
+        (executed.state.root(), executed.work, executed.node_bytes, executed.left_out)
+    });
+    assert_eq!(one, many);
+    let run_bytes: usize = block[..block.len() - one.3.len()].iter().map(|signed| signed.bytes().len()).sum();
+    assert!(run_bytes > 2 * troth_model::SignedTransaction::BYTES_MAX, "{run_bytes} bytes make too few windows");
+}

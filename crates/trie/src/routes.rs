@@ -114,7 +114,7 @@ impl Routes {
     fn descend<'a>(&mut self, pins: &'a Pins, top: &'a Tree, numbers: &mut [usize]) -> Vec<Descent<'a>> {
         let steps_max = LEVELS_MAX + STEPS_PER_KEY_MAX * numbers.len();
         let [mut level, mut next_level, mut ended] = [(); 3].map(|()| Vec::with_capacity(numbers.len()));
-        self.steps.reserve(steps_max / 2);
+        self.steps.reserve(LEVELS_MAX + numbers.len());
         level.push(Descent { tree: top, places: 0..numbers.len(), parent: None, depth: 0, is_top_fetched: false });
         for _ in 0..LEVELS_MAX {
             for descent in level.drain(..) {

@@ -1,8 +1,8 @@
 //! Making the next version of a trie.
 
 use crate::{
-    Effort, LookUpEffort, Node, Root, Route, Shape, Storage, StoreError, WantedReads, effort::Forecast, find::find_in,
-    merge::merge, rule::BYTES_PER_WEIGHT, storage::Access, waiting::Waiting,
+    EarlyMerge, Effort, LookUpEffort, MergedEarly, Node, Root, Route, Shape, Storage, StoreError, WantedReads,
+    effort::Forecast, find::find_in, merge::merge, rule::BYTES_PER_WEIGHT, storage::Access, waiting::Waiting,
 };
 use foldhash::HashMap;
 use std::sync::Arc;
@@ -18,6 +18,8 @@ const WANTED_READS_MAX: usize = 256;
 /// What the rows that were looked up may take, with their keys and about 64 bytes for each.
 const FOUND_BYTES_MAX: usize = 192 << 10;
 const BYTES_PER_FOUND_ROW: usize = 64;
+/// Fewer changes are not worth merging early.
+const EARLY_CHANGES_MIN: usize = 64;
 const FOUND_ROW_BYTES_MAX: usize = 256;
 
 /// A trie that is being changed. Changes wait until the trie is scanned or finished. After an error, drop it.
@@ -30,6 +32,8 @@ pub struct TrieMut<'a> {
     found_bytes: usize,
     forecast: Forecast,
     new_bytes: usize,
+    /// How far the waiting changes have been merged early. It is `None` once any have been applied, as for a scan.
+    early: Option<MergedEarly>,
 }
 
 impl<'a> TrieMut<'a> {
@@ -42,6 +46,7 @@ impl<'a> TrieMut<'a> {
             found_bytes: 0,
             forecast: Forecast::default(),
             new_bytes: 0,
+            early: Some(MergedEarly { root: root.clone(), changes: 0 }),
         }
     }
 
@@ -133,14 +138,30 @@ impl<'a> TrieMut<'a> {
         Ok(self.root.node())
     }
 
+    /// The changes since the last early merge, if merging them now would help. Give its result to [`Self::adopt`] before the next call.
+    pub fn early_merge(&mut self) -> Option<EarlyMerge<'a>> {
+        let before = self.early.clone().filter(|early| self.waiting.len() >= early.changes + EARLY_CHANGES_MIN)?;
+        let (changes, reads) = (self.waiting.after(before.changes), self.take_wanted_reads());
+        Some(EarlyMerge { access: self.access, before, changes, reads })
+    }
+
+    /// Takes the result of this draft's early merge. It is dropped if the draft has applied its changes meanwhile.
+    pub fn adopt(&mut self, merged: MergedEarly) {
+        self.early = self.early.is_some().then_some(merged);
+    }
+
     /// Returns the new version, and about how many bytes of memory it holds until it is saved.
     pub fn finish(mut self) -> Result<(Root, usize), StoreError> {
+        if let Some(MergedEarly { root, changes: changes @ 1.. }) = self.early.take() {
+            (self.root, self.waiting) = (root, self.waiting.after(changes));
+        }
         self.apply_waiting()?;
         Ok((self.root, self.new_bytes))
     }
 
     /// This changes the forecasts, so every server must call it at the same points.
     pub fn apply_waiting(&mut self) -> Result<(), StoreError> {
+        self.early = None;
         self.take_wanted_reads().start();
         let changes = self.waiting.take();
         if !changes.is_empty() {

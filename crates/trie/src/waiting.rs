@@ -61,6 +61,18 @@ impl Waiting {
         self.keys.extend_from_slice(key);
     }
 
+    pub fn len(&self) -> usize {
+        self.changes.len()
+    }
+
+    /// A copy of the changes after the first `count`.
+    pub fn after(&self, count: usize) -> Self {
+        let changes = &self.changes[count..];
+        let start = changes.first().map_or(self.keys.len(), |(key, _)| key.start);
+        let changes = changes.iter().map(|(key, row)| (key.start - start..key.end - start, row.clone())).collect();
+        Self { keys: self.keys[start..].to_vec(), changes, ..Self::default() }
+    }
+
     /// The last change under `key`.
     pub fn get(&mut self, key: &[u8]) -> Option<&Row> {
         let Self { keys, changes, newest, hasher, indexed } = self;

@@ -19,8 +19,8 @@ use troth_trie::{Route, Routes};
 const KEY_BYTES_MAX: usize = 128;
 /// With the limit on a key's length, this keeps a batch's routes under 1 MB.
 const KEYS_PER_BATCH_MAX: usize = 1280;
-/// While the routes that wait to be used take more, no others are sought. It is enough for about 5,000 of Openhand's rows.
-const HELD_BYTES_MAX: usize = 4_000_000;
+/// While the routes that wait to be used take more, no others are sought. It is enough for a window of Openhand's rows.
+const HELD_BYTES_MAX: usize = 8_000_000;
 
 /// The memory of all of one block's routes.
 #[derive(Clone, Default)]

@@ -89,6 +89,48 @@ fn routes_change_no_effort_and_no_look_up() {
 }
 
 #[test]
+fn merging_early_changes_no_effort_and_no_root() {
+    let merges = AtomicUsize::new(0);
+    for_each_seed(24, |seed| {
+        let mut world = World::new(if seed % 2 == 0 { MemoryBudget::of_cache(1 << 20) } else { tight(seed) });
+        let mut writer = Writer::new(seed);
+        for block in 0..8 {
+            for (trie, shape) in world.shapes.iter().enumerate() {
+                let [mut plain, mut early] =
+                    [(); 2].map(|()| TrieMut::new(shape, &world.storage, &world.state.roots[trie]));
+                for window in 0..5 {
+                    let merge = early.early_merge();
+                    for (key, row) in writer.changes(shape, &mut world.state.rows[trie]) {
+                        let (changed, deletes) =
+                            (row.clone().or_else(|| early.get(&key).unwrap()).unwrap(), row.is_none());
+                        assert_eq!(
+                            early.forecast_change(&key, &changed, deletes),
+                            plain.forecast_change(&key, &changed, deletes)
+                        );
+                        plain.set(&key, row.clone());
+                        early.set(&key, row);
+                    }
+                    if block % 4 == 3 && window == 3 {
+                        [&mut plain, &mut early].into_iter().for_each(|draft| draft.apply_waiting().unwrap());
+                    }
+                    if let Some(merge) = merge {
+                        merges.fetch_add(1, Relaxed);
+                        early.adopt(merge.run().unwrap());
+                    }
+                }
+                let [plain, early] = [plain, early].map(|draft| draft.finish().unwrap().0);
+                assert!(plain.seal() == early.seal());
+                world.state.roots[trie] = early;
+            }
+            world.save().unwrap();
+        }
+        let world = world.restart();
+        world.read_all(&world.state).unwrap();
+    });
+    assert!(merges.load(Relaxed) > 200, "{merges:?}");
+}
+
+#[test]
 fn an_insert_is_forecast_to_rebuild_its_segment_exactly_when_it_reads_the_base() {
     let mut world = World::new(MemoryBudget::of_cache(0));
     world.block(Vec::from_iter((0..64).map(|id| world.insert(id, 0))));
