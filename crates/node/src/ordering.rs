@@ -197,11 +197,12 @@ impl Orderer {
         let excluded = excluded.map(|ids| BTreeSet::from_iter(ids.iter().copied().chain(self.0.mempool.held_back())));
         let excluded = excluded.as_ref();
         let shares = self.0.shares.lock().clone();
-        let estimate = |member, transaction: &_| shares.estimate(self.0.terms.rules, member, transaction);
+        let rules = self.0.terms.rules;
+        let estimate = |member, transaction: &_| shares.estimate(rules, member, transaction);
         let overdue = excluded.filter(|_| self.0.back_pressure.is_on());
         let overdue = overdue.map(|excluded| self.0.mempool.overdue_work(excluded, estimate)).unwrap_or_default();
         let allowance =
-            shares.allowance(self.0.terms.rules, |allowance| self.0.back_pressure.restrict(allowance, time, &overdue));
+            shares.allowance(rules, |allowance| self.0.back_pressure.restrict(rules, allowance, time, &overdue));
         let (lane_bytes_max, throttles) = (self.lane_bytes_max(&slot), self.0.throttles.lock().clone());
         let lane_bytes = |signer: &Signer| match throttles.get(signer) {
             _ if signer.is_server() => Announcement::TRANSACTION_BYTES_MAX,
@@ -277,7 +278,10 @@ impl Orderer {
     /// Whether a proposed block may get this server's first vote. Unlike validity, that changes with time.
     pub fn is_welcome(&self, block: &Block) -> bool {
         let leader = block.head().leader;
-        let may_order = || !self.0.suspensions.lock().is_suspended(leader) && !self.0.back_pressure.has_overrun(leader);
+        let may_order = || {
+            !self.0.suspensions.lock().is_suspended(leader)
+                && !self.0.back_pressure.has_overrun(self.0.terms.rules, leader)
+        };
         self.0.terms.hear(block) && (block.transactions().is_empty() || may_order())
     }
 

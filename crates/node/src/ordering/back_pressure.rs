@@ -21,7 +21,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use troth_database::{Allowance, work};
+use troth_database::Allowance;
 use troth_model::{Height, Rules, Timestamp};
 
 /// It is about a second at the default `limits.work_per_s`.
@@ -35,9 +35,6 @@ const EXCUSED_MAX: Duration = Duration::from_secs(5);
 const WARN_AFTER: Duration = Duration::from_secs(2);
 /// And from then on they count what each leader orders.
 const ENFORCE_AFTER: Duration = Duration::from_secs(3);
-/// A leader that is further over its part gets first votes only for empty blocks. An honest one never plans to be more
-/// than a block over it, so it would have to overrun by three of the costliest blocks before it has executed one.
-const LEADER_DEBT_MAX: u64 = 3 * (work::BLOCK_MAX + work::TRANSACTION_MAX + Rules::NEWEST.extra_change_work);
 /// One member gets at most one part in so many, so that a lone import is borne by a far slower machine.
 const MEMBER_PARTS: u64 = 7;
 /// A member's unused time is saved up to this much, which outlasts the rounds of f faulty leaders in a row.
@@ -214,7 +211,13 @@ impl BackPressure {
 
     /// Lowers the allowance of this server's block, which is to be dated `time`, if a validator lags. It leaves room for the work
     /// of each member that is `overdue`.
-    pub(super) fn restrict(&self, allowance: &mut Allowance, time: Timestamp, overdue: &BTreeMap<i64, u64>) {
+    pub(super) fn restrict(
+        &self,
+        rules: &Rules,
+        allowance: &mut Allowance,
+        time: Timestamp,
+        overdue: &BTreeMap<i64, u64>,
+    ) {
         let state = self.0.lock();
         if !state.is_on {
             return;
@@ -224,7 +227,7 @@ impl BackPressure {
         let unspent = earned(&state.leaders).min(earned(&state.last_led));
         let part = work_in(unspent.unwrap_or(MEMBER_SAVED_MAX), state.leader_work_per_s);
         let fair = |(&member, &work)| allowance.member.saturating_sub(of(&allowance.used, member)).min(work);
-        let credit = work::BLOCK_MAX.saturating_sub(state.debt(state.server, time));
+        let credit = rules.block_work_max.saturating_sub(state.debt(state.server, time));
         let block = part.saturating_add(credit.min(overdue.iter().map(fair).sum()));
         if overdue.is_empty() {
             allowance.member = allowance.member.min(work_in(MEMBER_SAVED_MAX, state.member_work_per_s));
@@ -242,9 +245,9 @@ impl BackPressure {
     }
 
     /// Whether this leader has gone on ordering far more than its part, although it was warned.
-    pub(super) fn has_overrun(&self, leader: u16) -> bool {
+    pub(super) fn has_overrun(&self, rules: &Rules, leader: u16) -> bool {
         let state = self.0.lock();
-        state.is_enforced && state.debt(leader, state.now) > LEADER_DEBT_MAX
+        state.is_enforced && state.debt(leader, state.now) > leader_debt_max(rules)
     }
 }
 
@@ -253,6 +256,12 @@ impl State {
     fn debt(&self, leader: u16, time: Timestamp) -> u64 {
         self.leaders.get(&leader).map_or(0, |paid_at| work_in(paid_at.since(time), self.leader_work_per_s))
     }
+}
+
+/// A leader that is further over its part gets first votes only for empty blocks. An honest one never plans to be more
+/// than a block over it, so it would have to overrun by three of the costliest blocks before it has executed one.
+fn leader_debt_max(rules: &Rules) -> u64 {
+    3 * (rules.block_work_max + rules.transaction_work_max + rules.extra_change_work)
 }
 
 fn time_for(work: u64, work_per_s: u64) -> Duration {

@@ -1,4 +1,5 @@
 use super::*;
+use troth_database::work;
 
 const WORK_PER_S: u64 = 1_200_000;
 
@@ -15,9 +16,9 @@ fn lead(members: i64, hear: impl Fn(&BackPressure, Height, SystemTime)) -> [u64;
         let (leader, time) = (height as usize % 4, Timestamp(1_000_000 + 250 * height));
         let mut allowance = Allowance { member: 1_200_000, ..Allowance::WHOLE };
         if leader != 1 {
-            servers[leader].restrict(&mut allowance, time, &BTreeMap::new());
+            servers[leader].restrict(Rules::NEWEST, &mut allowance, time, &BTreeMap::new());
         }
-        let mut left = if servers[0].has_overrun(leader as u16) { 0 } else { allowance.block };
+        let mut left = if servers[0].has_overrun(Rules::NEWEST, leader as u16) { 0 } else { allowance.block };
         let work = BTreeMap::from_iter((0..members).map(|member| {
             let member = if leader == 1 { -1 - member } else { member };
             let work = left.min(allowance.member - allowance.used.get(&member).unwrap_or(&0));
@@ -48,7 +49,25 @@ fn while_a_peer_lags_each_leader_gets_its_part_and_a_faulty_one_little_more() {
         (lead(40, |server, _, now| server.note_signed(7, Height(0), Timestamp(0), now)), 60 * WORK_PER_S / 4);
     assert!([0, 2, 3].iter().all(|&leader| totals[leader].abs_diff(part) <= work::BLOCK_MAX), "{totals:?}");
     // It has four turns before its work is counted, and may overrun by one more.
-    assert!(totals[1] < part + LEADER_DEBT_MAX + 5 * work::BLOCK_MAX, "{totals:?}");
+    assert!(totals[1] < part + leader_debt_max(Rules::NEWEST) + 5 * work::BLOCK_MAX, "{totals:?}");
+}
+
+/// Validators of Troth 0.2.1 hold every leader to these figures.
+#[test]
+fn under_rules_3_a_leader_may_borrow_and_owe_no_more_than_their_blocks_need() {
+    let (back_pressure, time) = (BackPressure::new(0, 4, WORK_PER_S), Timestamp(1_000_000));
+    let order = |height, leader, work| back_pressure.observe(Height(height), leader, time, &[(1, work)].into());
+    (1..=2).for_each(|height| order(height, 2, 2_000_000));
+    for now in [at(0), at(2000), at(4000)] {
+        back_pressure.note_signed(7, Height(0), Timestamp(0), now);
+        back_pressure.review(now);
+    }
+    order(3, 1, 7_900_000);
+    assert!(back_pressure.has_overrun(Rules::V3, 1) && !back_pressure.has_overrun(Rules::V4, 1));
+    order(4, 0, 1_500_000);
+    let mut allowance = Allowance::WHOLE;
+    back_pressure.restrict(Rules::V3, &mut allowance, time, &[(2, 9_000_000)].into());
+    assert_eq!(allowance.block, 500_000);
 }
 
 #[test]
@@ -84,9 +103,9 @@ fn lead_with_overdue_work(heard_by_leader: usize, heard_by_voter: usize) -> u64 
     let mut total = 0;
     for height in (4..=240).step_by(4) {
         let (time, now, mut allowance) = (Timestamp(1_000_000 + 250 * height), at(250 * height), Allowance::WHOLE);
-        leader.restrict(&mut allowance, time, &[(1, work::BLOCK_MAX)].into());
+        leader.restrict(Rules::NEWEST, &mut allowance, time, &[(1, work::BLOCK_MAX)].into());
         total += allowance.block;
-        assert!(!voter.has_overrun(0));
+        assert!(!voter.has_overrun(Rules::NEWEST, 0));
         for (server, heard) in [(&leader, heard_by_leader), (&voter, heard_by_voter)] {
             server.observe(Height(height), 0, time, &[(1, allowance.block)].into());
             server.note_signed(3, Height(0), Timestamp(0), now);
@@ -109,7 +128,7 @@ fn a_faulty_leaders_own_word_of_congestion_does_not_free_it() {
         server.note_signed(7, Height(0), Timestamp(0), now);
         server.note_congested(1, now);
     });
-    assert!(totals[1] < 60 * WORK_PER_S / 4 + LEADER_DEBT_MAX + 5 * work::BLOCK_MAX, "{totals:?}");
+    assert!(totals[1] < 60 * WORK_PER_S / 4 + leader_debt_max(Rules::NEWEST) + 5 * work::BLOCK_MAX, "{totals:?}");
 }
 
 #[test]
@@ -122,7 +141,7 @@ fn a_server_that_claims_to_lag_does_not_slow_imports() {
         back_pressure.note_signed(1, Height(height), Timestamp(250 * height), now);
         back_pressure.review(now);
         let mut allowance = Allowance::WHOLE;
-        back_pressure.restrict(&mut allowance, Timestamp(2500), &BTreeMap::new());
+        back_pressure.restrict(Rules::NEWEST, &mut allowance, Timestamp(2500), &BTreeMap::new());
         allowance
     };
     assert_eq!(allowance_if_one_claims(9), Allowance::WHOLE);
