@@ -88,8 +88,8 @@ pub struct Executed {
     pub least_work: BTreeMap<i64, u64>,
     /// The bytes of each member's transactions that got a receipt.
     pub included_bytes: BTreeMap<i64, usize>,
-    /// The memory of the interior nodes that its transactions made, as the rules count it.
-    pub node_bytes: u64,
+    /// The memory of the interior nodes that each member's transactions made, as the rules count it.
+    pub node_bytes: BTreeMap<i64, u64>,
     pub in_vain: InVain,
     /// The keys that the block has revoked.
     pub revoked: BTreeSet<PublicKey>,
@@ -102,6 +102,10 @@ pub struct Executed {
 impl Executed {
     pub fn total_work(&self) -> u64 {
         self.work.values().sum()
+    }
+
+    pub fn total_node_bytes(&self) -> u64 {
+        self.node_bytes.values().sum()
     }
 }
 
@@ -179,7 +183,7 @@ pub fn block(
     Ok(Executed {
         state: erase::finish_enacted(state, time, erasures)?,
         left_out,
-        node_bytes: spending.node_bytes,
+        node_bytes: spending.node_bytes_by_member,
         work: spending.by_member,
         least_work: spending.least_by_member,
         included_bytes,
@@ -344,7 +348,7 @@ impl Run<'_> {
         let receipt_work =
             if is_announcement { 0 } else { tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()))? };
         spending.add(signer.member, work::least(rules, candidate), tables.work.done() + receipt_work);
-        spending.node_bytes += tables.node_bytes;
+        spending.add_nodes(signer.member, tables.node_bytes);
         ledger.pay(signer, candidate.signer(), account, candidate.bytes().len() as u64 + tables.stored_bytes)?;
         *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();
         Ok(())

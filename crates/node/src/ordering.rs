@@ -324,9 +324,10 @@ impl Orderer {
         self.0.back_pressure.observe(height, leader, time, &executed.work);
         let mut shares = self.0.shares.lock();
         shares.note_back_pressure(self.0.back_pressure.is_on());
-        shares.observe_bytes(&executed.work, &executed.included_bytes, &executed.in_vain.unfitted_bytes);
-        shares.observe(&executed.work, &executed.least_work);
-        shares.observe_nodes(executed.total_work(), executed.node_bytes);
+        let taken = block_shares::taken(self.0.terms.rules, &executed.work, &executed.node_bytes);
+        shares.observe_bytes(&taken, &executed.included_bytes, &executed.in_vain.unfitted_bytes);
+        shares.observe(&taken, &executed.least_work);
+        shares.observe_nodes(executed.total_work(), executed.total_node_bytes());
     }
 
     /// Call it once the mempool is rid of what the block has made inadmissible.

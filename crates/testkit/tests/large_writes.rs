@@ -65,7 +65,7 @@ fn under_rules_4_one_transaction_inserts_5000_payments_or_updates_1000_with_a_fi
             let signed = test_chain.sign(&TestChain::key(1), statements);
             test_chain.commit(std::slice::from_ref(&signed));
             let (ending, work) = (test_chain.receipt(signed.id()).unwrap().ending, executed.total_work());
-            println!("rules {}: {work} units, {} bytes of nodes", rules.version, executed.node_bytes);
+            println!("rules {}: {work} units, {} bytes of nodes", rules.version, executed.total_node_bytes());
             if rules == Rules::V3 {
                 assert!(is_too_much_work(&ending), "{ending:?}");
             } else {
@@ -96,8 +96,8 @@ fn a_block_holds_over_15000_rows_whose_ids_grow_with_time() {
     let block = Vec::from_iter((STORED_ROWS..STORED_ROWS + 40_000).step_by(500).map(batch));
     let executed = try_block(&mut test_chain, block);
     let rows = 40_000 - 500 * executed.left_out.len();
-    println!("{rows} rows: {} units, {} bytes of nodes", executed.total_work(), executed.node_bytes);
-    assert!(executed.total_work() >= rules.block_work_max && executed.node_bytes < rules.block_node_bytes_max);
+    println!("{rows} rows: {} units, {} bytes of nodes", executed.total_work(), executed.total_node_bytes());
+    assert!(executed.total_work() >= rules.block_work_max && executed.total_node_bytes() < rules.block_node_bytes_max);
     assert!(rows > 15_000, "{rows}");
 }
 

@@ -58,13 +58,22 @@ pub(super) struct Spending<'a> {
     total: u64,
     /// See [`Rules::block_node_bytes_max`].
     pub node_bytes: u64,
+    pub node_bytes_by_member: BTreeMap<i64, u64>,
     pub by_member: BTreeMap<i64, u64>,
     pub least_by_member: BTreeMap<i64, u64>,
 }
 
 impl<'a> Spending<'a> {
     pub fn within(rules: &'a Rules, allowance: &'a Allowance) -> Self {
-        Self { rules, allowance, total: 0, node_bytes: 0, by_member: BTreeMap::new(), least_by_member: BTreeMap::new() }
+        Self {
+            rules,
+            allowance,
+            total: 0,
+            node_bytes: 0,
+            node_bytes_by_member: BTreeMap::new(),
+            by_member: BTreeMap::new(),
+            least_by_member: BTreeMap::new(),
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -85,6 +94,11 @@ impl<'a> Spending<'a> {
         self.total += least + more;
         *self.by_member.entry(member).or_default() += least + more;
         *self.least_by_member.entry(member).or_default() += least;
+    }
+
+    pub fn add_nodes(&mut self, member: i64, bytes: u64) {
+        self.node_bytes += bytes;
+        *self.node_bytes_by_member.entry(member).or_default() += bytes;
     }
 }
 

@@ -22,6 +22,8 @@ const LARGE_BLOCK_WORK: u64 = 1_000_000;
 const NODES_FILLED: f64 = 0.95;
 /// However scattered one member's changes are, the next block may be large enough to tell whether the others' are too.
 const WORK_PER_NODE_BYTE_MIN: f64 = 0.035;
+/// Ordinary changes make under 20 bytes of nodes for a unit of work, and those to deep keys many times as much.
+const NODE_BYTES_PER_WORK_MAX: u64 = 32;
 
 #[derive(Clone)]
 pub struct BlockShares {
@@ -118,6 +120,26 @@ impl BlockShares {
         used.truncate(ALLOWANCE_MEMBERS_MAX);
         Allowance { used: BTreeMap::from_iter(used), ..allowance }
     }
+}
+
+/// What each member has taken of a block, in units of work. Where nodes end a block too, they count if they come to more.
+/// Otherwise a member could end every block with little work, and still go before those that had done more.
+pub fn taken(rules: &Rules, work: &BTreeMap<i64, u64>, node_bytes: &BTreeMap<i64, u64>) -> BTreeMap<i64, u64> {
+    let counted = |member| node_bytes.get(&member).copied().filter(|_| rules.block_node_bytes_max < u64::MAX);
+    let of_nodes = |member| counted(member).unwrap_or(0) / NODE_BYTES_PER_WORK_MAX;
+    work.iter().map(|(&member, &work)| (member, work.max(of_nodes(member)))).collect()
+}
+
+#[test]
+fn a_member_that_ends_a_block_with_little_work_goes_after_the_others() {
+    let (work, node_bytes) = ([(1, 200_000), (2, 600_000)].into(), [(1, 38_400_000), (2, 11_000_000)].into());
+    let used_under = |rules| {
+        let mut shares = BlockShares::new(600_000);
+        shares.observe(&taken(rules, &work, &node_bytes), &BTreeMap::new());
+        shares.allowance(rules, |_| {}).used
+    };
+    assert_eq!(used_under(Rules::V3), [(1, 100_000), (2, 300_000)].into());
+    assert_eq!(used_under(Rules::V4), [(1, 600_000), (2, 300_000)].into());
 }
 
 #[test]
