@@ -44,3 +44,29 @@ A leader cannot know a block's nodes beforehand, and what does not fit is logged
 - At 500M rows paths are about six branches longer, and 5,000 payments with random ids may pass 32 MB (*computed*).
 
 The importer sends 4,000 rows in a transaction under rules 4, and goes back to 1,500 once one has been rejected for its work.
+
+## An independent review
+
+**What held.** `same_everywhere` runs the same blocks under rules 3 and 4, with chains of branches, long keys, a view, scans in later windows and rollbacks. Roots, charges and counted nodes agree on 1, 2 and 8 threads, with no cache and a paged interior, and after 1,100 saves.
+Four validators on 1, 2 and 32 cores took three imports and single writes while three were killed in turn. Each server then proved exactly the acknowledged rows. The same held under rules 3 with two validators of Troth 0.2.1, where no batch was rejected.
+
+**What was mended.** The tolerated debt and a leader's credit followed the newest rules, so they had grown under rules 3 too. They now follow the network's.
+80 inserts below deep keys counted 38 MB of nodes for 580,000 units, which ends a block. A member's place in the next blocks went by its work alone, so leaders now count its nodes as well.
+
+**Memory.** The largest peak of one block under rules 4 was 60 MiB, on 1 or 8 threads, where the reserve has 210 MB. With the least budget it was 49 MiB. A search of 160 cases found none larger.
+The reserve's table does not count the versions that early merges keep, which can be two of 24 MB, nor 8 MB of routes. No case came near needing that.
+
+**Time.** The costliest transaction that this search found took 845 ms of CPU in a debug build. One member that repeated an update of 1,800 deep rows raised the others' median wait for a write from 0.17 to 0.74 s, and the longest of 44 to 3.3 s.
+Under rules 3, which reject that update, the figures were 0.43 and 2.2 s. The machine was crowded, so only the ratio says anything.
+
+**With the default views,** beside 8M rows with random ids. The figures are millions of units, of which a transaction's bytes take about 0.1.
+
+| Rows | Funds | Of one day | In order of date | Scattered over five years |
+|---|--:|--:|--:|--:|
+| 5,000 payments | 50 | 1.82 | 2.38 | rejected |
+| 5,000 payments | 2,000 | 2.34 | rejected | rejected |
+| 4,000 payments | 2,000 | 2.04 | 2.17 | rejected |
+| 1,500 payments | 2,000 | 0.95 | 1.02 | 1.44 |
+| 5,000 donations | 2,000 | 0.94 | 1.21 | 2.29 |
+
+1,000 updates of payments took 2.13. So the promise of 5,000 rows is not kept for every batch, and PR3 stays open for those.

@@ -5,11 +5,13 @@ use troth_database::{Executed, StateBuilderError};
 use troth_model::{Ending, Height, Reason, Rules, Statement, Value, Version};
 use troth_testkit::{
     TestChain,
-    openhand::{SCHEMA, SOLVENCY},
+    openhand::{SCHEMA, SOLVENCY, VIEWS},
 };
 use troth_trie::MemoryStore;
 
 const FUNDS: i64 = 50;
+const MANY_FUNDS: i64 = 2000;
+const FIVE_YEARS: i64 = 5 * 365 * 86_400;
 const STORED_ROWS: i64 = 200_000;
 
 fn scattered(n: i64) -> i64 {
@@ -24,15 +26,19 @@ fn entry(n: i64, id: i64, is_payment: bool) -> Vec<Value> {
 }
 
 fn openhand(rules: &'static Rules, id_of: fn(i64) -> i64) -> TestChain {
+    found(rules, SOLVENCY, |n| entry(n, id_of(n), n % 7 == 0))
+}
+
+fn found(rules: &'static Rules, more_schema: &str, stored: impl Fn(i64) -> Vec<Value>) -> TestChain {
     let mut schema = troth_sql::Schema::with_rules(rules);
-    schema.read(&[SCHEMA, SOLVENCY].concat()).unwrap();
+    schema.read(&[SCHEMA, more_schema].concat()).unwrap();
     let catalogue = schema.finish();
     let [funds, entries] = ["funds", "entries"].map(|name| catalogue.find(name).unwrap().0);
     let (store, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
     let found = TestChain::found(catalogue, store, scratch.path(), 64 << 20, |genesis| {
-        (0..FUNDS).try_for_each(|id| genesis.insert(funds, [id.into(), 1.into(), "".into(), 0.into()]))?;
+        (0..MANY_FUNDS).try_for_each(|id| genesis.insert(funds, [id.into(), 1.into(), "".into(), 0.into()]))?;
         let version = |n: i64| Version::new(Height(1 + n as u64 / 1000), (n % 1000) as u16);
-        (0..STORED_ROWS).try_for_each(|n| genesis.insert_at(entries, version(n), &entry(n, id_of(n), n % 7 == 0)))?;
+        (0..STORED_ROWS).try_for_each(|n| genesis.insert_at(entries, version(n), &stored(n)))?;
         Ok::<_, StateBuilderError>(())
     });
     found.unwrap()
@@ -74,6 +80,32 @@ fn under_rules_4_one_transaction_inserts_5000_payments_or_updates_1000_with_a_fi
             }
         }
     }
+}
+
+/// How 5,000 payments end beside the default views, if they lie in so many funds and seconds.
+fn insert_beside_views(funds: i64, seconds: i64) -> Ending {
+    let spread = |n: i64, is_payment, funds: i64, seconds: i64| {
+        let mut row = entry(n, scattered(n), is_payment);
+        row[2] = ((scattered(n) >> 40) % funds).into();
+        row[5] = (1_700_000_000 + (scattered(n) >> 8) % seconds).into();
+        row
+    };
+    let mut test_chain = found(Rules::V4, VIEWS, |n| spread(n, n % 7 == 0, MANY_FUNDS, FIVE_YEARS));
+    let payments = insert(&test_chain, (STORED_ROWS..STORED_ROWS + 5000).map(|n| spread(n, true, funds, seconds)));
+    let signed = test_chain.sign(&TestChain::key(1), payments);
+    test_chain.commit(std::slice::from_ref(&signed));
+    test_chain.receipt(signed.id()).unwrap().ending
+}
+
+#[test]
+fn one_transaction_inserts_5000_payments_beside_the_default_views() {
+    assert_eq!(insert_beside_views(FUNDS, 86_400), Ending::Committed);
+}
+
+#[test]
+#[should_panic(expected = "PR3:")]
+fn one_transaction_inserts_5000_payments_of_any_days_and_funds() {
+    assert!(!is_too_much_work(&insert_beside_views(MANY_FUNDS, FIVE_YEARS)), "PR3: each changes groups of its own");
 }
 
 /// Each row of 60 KB costs about 1,000 units, so the extra work alone would let one transaction make 140 MB of them.
