@@ -43,7 +43,7 @@ A leader cannot know a block's nodes beforehand, and what does not fit is logged
 - The count is an estimate for changes that share a segment. I first gave it to the loan's meter too, which then missed a heavy block in its test, so the meter keeps the upper bound.
 - At 500M rows paths are about six branches longer, and 5,000 payments with random ids may pass 32 MB (*computed*).
 
-The importer sends 4,000 rows in a transaction under rules 4, and goes back to 1,500 once one has been rejected for its work.
+The importer sends 4,000 rows in a transaction under rules 4. It sends 1,500 beside materialized views, and once one has been rejected for its work.
 
 ## An independent review
 

@@ -15,8 +15,8 @@ use troth_model::{Height, Version};
 
 /// Only a batch of a single group may be larger. So many of Openhand's payments stay within the limit on work.
 const BATCH_MAX: Size = Size { rows: 1500, bytes: 200 << 10 };
-/// The same where the rules give a transaction extra work for its changes. Beside materialized views, scattered rows need all of
-/// that for the smaller batch.
+/// The same where the rules give a transaction extra work for its changes. Beside materialized views so many scattered rows
+/// would not fit.
 const LARGE_BATCH_MAX: Size = Size { rows: 4000, bytes: 400 << 10 };
 /// What a batch takes of the link beyond its rows.
 const BATCH_OVERHEAD: usize = TRANSACTION_OVERHEAD + ENVELOPE_BYTES;
@@ -142,9 +142,10 @@ impl Progress {
             return Vec::new();
         }
         let size = group.size();
+        let most = if self.has_large_batches && !self.has_views { LARGE_BATCH_MAX } else { BATCH_MAX };
         if let Some(Batch { groups, signed: None, open_size: Some(so_far), stage: shared_stage }) =
             self.batches.last_mut()
-            && (*so_far + size).fits(if self.has_large_batches && !self.has_views { LARGE_BATCH_MAX } else { BATCH_MAX })
+            && (*so_far + size).fits(most)
         {
             *so_far = *so_far + size;
             shared_stage.take_if(|shared| *shared != stage);
