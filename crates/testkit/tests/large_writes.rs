@@ -26,10 +26,10 @@ fn entry(n: i64, id: i64, is_payment: bool) -> Vec<Value> {
 }
 
 fn openhand(rules: &'static Rules, id_of: fn(i64) -> i64) -> TestChain {
-    found(rules, SOLVENCY, |n| entry(n, id_of(n), n % 7 == 0))
+    found(rules, SOLVENCY, STORED_ROWS, |n| entry(n, id_of(n), n % 7 == 0))
 }
 
-fn found(rules: &'static Rules, more_schema: &str, stored: impl Fn(i64) -> Vec<Value>) -> TestChain {
+fn found(rules: &'static Rules, more_schema: &str, rows: i64, stored: impl Fn(i64) -> Vec<Value>) -> TestChain {
     let mut schema = troth_sql::Schema::with_rules(rules);
     schema.read(&[SCHEMA, more_schema].concat()).unwrap();
     let catalogue = schema.finish();
@@ -38,7 +38,7 @@ fn found(rules: &'static Rules, more_schema: &str, stored: impl Fn(i64) -> Vec<V
     let found = TestChain::found(catalogue, store, scratch.path(), 64 << 20, |genesis| {
         (0..MANY_FUNDS).try_for_each(|id| genesis.insert(funds, [id.into(), 1.into(), "".into(), 0.into()]))?;
         let version = |n: i64| Version::new(Height(1 + n as u64 / 1000), (n % 1000) as u16);
-        (0..STORED_ROWS).try_for_each(|n| genesis.insert_at(entries, version(n), &stored(n)))?;
+        (0..rows).try_for_each(|n| genesis.insert_at(entries, version(n), &stored(n)))?;
         Ok::<_, StateBuilderError>(())
     });
     found.unwrap()
@@ -84,14 +84,17 @@ fn under_rules_4_one_transaction_inserts_5000_payments_or_updates_1000_with_a_fi
 
 /// How 5,000 payments end beside the default views, if they lie in so many funds and seconds.
 fn insert_beside_views(funds: i64, seconds: i64) -> Ending {
+    const ROWS: i64 = 1_000_000;
     let spread = |n: i64, is_payment, funds: i64, seconds: i64| {
+        let drawn = scattered(scattered(n) >> 29) >> 16;
         let mut row = entry(n, scattered(n), is_payment);
-        row[2] = ((scattered(n) >> 40) % funds).into();
-        row[5] = (1_700_000_000 + (scattered(n) >> 8) % seconds).into();
+        row[2] = (drawn % funds).into();
+        row[5] = (1_700_000_000 + (drawn >> 12) % seconds).into();
+        row[6] = (drawn % 999_983).into();
         row
     };
-    let mut test_chain = found(Rules::V4, VIEWS, |n| spread(n, n % 7 == 0, MANY_FUNDS, FIVE_YEARS));
-    let payments = insert(&test_chain, (STORED_ROWS..STORED_ROWS + 5000).map(|n| spread(n, true, funds, seconds)));
+    let mut test_chain = found(Rules::V4, VIEWS, ROWS, |n| spread(n, n % 7 == 0, MANY_FUNDS, FIVE_YEARS));
+    let payments = insert(&test_chain, (ROWS..ROWS + 5000).map(|n| spread(n, true, funds, seconds)));
     let signed = test_chain.sign(&TestChain::key(1), payments);
     test_chain.commit(std::slice::from_ref(&signed));
     test_chain.receipt(signed.id()).unwrap().ending
