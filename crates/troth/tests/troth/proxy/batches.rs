@@ -4,8 +4,9 @@ use super::{KEY, Proxy, site_on};
 
 #[test]
 fn a_write_that_is_too_large_goes_in_batches_and_resumes_where_it_stopped() {
+    let indexes = "CREATE INDEX ON t (n);".repeat(7);
     let site =
-        site_on("CREATE TABLE t (a TEXT, b INT, n INT CHECK (n < 100), PRIMARY KEY (a, b)); CREATE INDEX ON t (n)");
+        site_on(&format!("CREATE TABLE t (a TEXT, b INT, n INT CHECK (n < 100), PRIMARY KEY (a, b)); {indexes}"));
     let proxy = Proxy::start(&site, &KEY);
     for a in ["it''s", "k", "l", "m"] {
         proxy.psql(&format!("INSERT INTO t SELECT '{a}', b, 0 FROM generate_series(1, 3000) b")).ok();
