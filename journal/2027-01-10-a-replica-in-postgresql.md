@@ -27,3 +27,8 @@ An erasure makes no new version. A table that `troth_erasures` names is therefor
 ## What was seen
 
 The test kills the command at random moments under inserts, updates of keys and deletes, until it has compared ten different heights with `AS OF`. Nothing has been timed. A table whose columns change otherwise than by being appended is dropped and copied again, which no statement can cause yet.
+
+## An independent review
+
+The replica equalled the ledger after an outage of the network, after one of two replicators was killed, and after PostgreSQL crashed. The second replicator waited for the first, and the crash stopped it with psql's message.
+Names with quotes, backslashes, `|`, `$$` and `:`, a table called `ended`, and the texts `\.` and `done` were copied rightly. Nothing broke.
