@@ -109,3 +109,17 @@ A shared dictionary would also keep pieces of a row's text after the row was era
 - Four servers of Troth 0.2.1 with 150,000 rows were upgraded, one went back, and the members voted. Six clients of `troth chaos` then ran for 330 s, beside a kill about every 10 s and one wiped disk.
   All five promises held, over 2,894 commits and 8,873 answers. The stores that had been left running shrank from 28 MB to 16, the fetched one took 16, and an old backup was updated across the vote.
 - No charge reads an image's form. Prices and routes use only a segment's weight and the length and pages of its unpacked base.
+
+**A cure for the CPU that failed.** The commit "Unpack a base that changes a second time" gave such a base an LZ4 image in place of a new patch, and weighed an opened page once and not twice.
+It ran the mix above on 4M rows, three times in turn on a quiet machine. These are the median and the range, so it was taken back.
+
+| | As it is | With that commit |
+|---|--:|--:|
+| µs a query | 96 (91–99) | 101 (100–102) |
+| µs a row | 146 (143–148) | 152 (150–158) |
+| Bytes a row written to the device | 4,059 | 4,217 |
+
+So patches were a wrong guess. In a profile of the mix on 1M rows, decoding integers and rows took 2.2% of the process, zstd about 1%, and finding the ends of texts 0.4%. The aims for CPU are still missed.
+
+**One larger run.** With memory capped at 65 bytes a row, 50M rows with random ids and no history loaded at 589,000 a second on 32 cores, into 152 bytes each. A start took 0.4 s.
+On 8 cores it then took about 4,940 rows and 4,167 verified queries a second for 20 s, with a wait of 4.8 ms at the 99th percentile and a worst save of 167 ms. That is too short for any recoding.

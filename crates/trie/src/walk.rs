@@ -281,8 +281,7 @@ impl<'a> Walk<'a> {
         page: NodeRef,
     ) -> Result<Node<'n>, StoreError> {
         base.prefetch_rows(page);
-        // Opening the page tells the cache and the read budget of this too.
-        let decoded_bytes = base.decode(page)?;
+        let decoded_bytes = self.access.decode_page(segment, base, page)?;
         let nodes = self.access.open_page(segment, base, page)?;
         self.count_opened(decoded_bytes + nodes.memory_bytes())?;
         let node = self.pages.hold(nodes).root_at(page);

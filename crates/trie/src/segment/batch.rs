@@ -116,10 +116,7 @@ impl<'a> SegmentBatch<'a> {
                 Divided::of(shape, &items)?
             }
         };
-        // Each change to a patch decodes the whole image, for the block and again for the next reader. So a packed base that
-        // changes a second time gets an image that is quicker to read.
-        let is_warm = patched.is_some() && segment.image_location().is_some_and(|location| location.is_packed());
-        let old_image = loaded.contents.image.as_ref().filter(|_| !is_warm).map(|image| (image, stored.as_slice()));
+        let old_image = loaded.contents.image.as_ref().map(|image| (image, stored.as_slice()));
         self.segments.push(UnhashedSegment::of(shape, &mut self.seals, &rows, old_image)?);
         Ok(Changed::InBatch)
     }
