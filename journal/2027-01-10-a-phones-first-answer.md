@@ -55,3 +55,5 @@ With `--no-wasm-lazy-compilation`, the first page fell from 31 ms to 9 with no s
 Both targets are missed, 120 ms for the first page and 22 for a later one. What remains of the first is mostly the compilation of the parser and the planner, which no call can hide. A second thread could race ahead of it, but Chromium cannot slow a worker, so that gain could not be measured in the same way.
 
 A later page has a flat profile of about 4 ms without slowing: 1.1 for signatures, 0.55 for the proof, 0.5 for the answer, 0.4 for parsing and planning, and the rest for promises, timers and storage. A cache of plans would save under a tenth, and only for a repeated text, so it was not built.
+
+Hints, caches, views, generated ids and erasure then took the first download to 257,160 bytes, so its target is missed again and its ceiling is back at 260,000. Caches alone added about 5 KB, all of which a donor behind one runs. The second file grew from 435 to 501 KB.
