@@ -209,11 +209,12 @@ async fn prepare(
         None => {
             let found = {
                 let answered = AtomicU64::new(0);
+                let wait = plan::new_block_wait(peers, trouble);
                 let mut planning = pin!(async {
                     tokio::select! {
                         biased;
                         plan = Plan::make(peers, founding, least, own) => plan,
-                        plan = Plan::make_without_new_block(peers, founding, least, own, liars_max, &answered) => plan,
+                        plan = Plan::make_without_new_block(peers, founding, least, own, liars_max, wait, &answered) => plan,
                     }
                 });
                 let plan = tokio::select! {

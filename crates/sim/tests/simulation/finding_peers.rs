@@ -64,8 +64,7 @@ fn a_laggard_that_is_pulling_blocks_also_asks_a_newcomer_that_starts_later() {
 }
 
 /// Server 3 has missed two epochs, and the disks of servers 0 and 2 go back as far. Only the newcomer is in the newest.
-#[test]
-fn validators_that_are_two_epochs_back_take_the_only_state_that_is_offered() {
+fn assert_three_laggards_rejoin_within(limit: Duration) {
     Simulation::run_governed(1, (4, 1), Rules::NEWEST, async |simulation| {
         start_hosts(simulation, 0..4).await;
         commit(simulation, 0, 50).await;
@@ -82,11 +81,24 @@ fn validators_that_are_two_epochs_back_take_the_only_state_that_is_offered() {
         tokio::select! {
             biased;
             () = await_epoch(simulation, [0, 2, 3], 2) => {}
-            () = simulation.wait(120 * SECOND) => panic!("they stay in their epoch"),
+            () = simulation.wait(limit) => panic!("they stay in their epoch"),
         }
-        assert_resumes_within((120 * SECOND).saturating_sub(simulation.now().since(began)), simulation).await;
+        let wait = simulation.now().since(began);
+        println!("they reached the newest epoch after {wait:?}");
+        assert_resumes_within(limit.saturating_sub(wait), simulation).await;
         crate::assert_kept(simulation, [0, 2, 3, 4].into_iter(), &[confirmed]).await;
     });
+}
+
+#[test]
+fn validators_that_are_two_epochs_back_take_the_only_state_that_is_offered() {
+    assert_three_laggards_rejoin_within(120 * SECOND);
+}
+
+/// They wait 30 s for blocks. A further 20 s for a new block, which needs them, would take them past the storms' minute.
+#[test]
+fn validators_that_have_missed_an_epoch_do_not_wait_long_for_a_new_block() {
+    assert_three_laggards_rejoin_within(50 * SECOND);
 }
 
 fn announced_url(simulation: &Simulation, server: usize) -> Option<String> {

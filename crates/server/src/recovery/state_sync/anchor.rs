@@ -63,8 +63,12 @@ pub async fn find_highest(peers: &Servers, least: Height, liars_max: Option<usiz
 
 /// Whether `offer` is of the newest epoch or begins it, and a state at the height `own` is from before.
 fn leaves_ended_epoch(peers: &Servers, offer: &Offer, own: Height) -> bool {
-    let trust = peers.signature_cache().trust();
-    trust.is_current(&offer.anchor.header) && trust.proofs().last().is_some_and(|proof| own < proof.header.height)
+    peers.signature_cache().trust().is_current(&offer.anchor.header) && is_of_ended_epoch(peers, own)
+}
+
+/// Whether a state at `height` is from before the one that begins the newest epoch.
+pub fn is_of_ended_epoch(peers: &Servers, height: Height) -> bool {
+    peers.signature_cache().trust().proofs().last().is_some_and(|proof| height < proof.header.height)
 }
 
 /// One to take instead of that at `height`, if no honest validator may be able to serve that. A liar can complete a

@@ -29,6 +29,8 @@ use troth_node::{Anchor, Error as NodeError, Limits, history::FinalBlock};
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// How long a validator waits for a new block before it takes the chain to be standing still.
 pub const NEW_BLOCK_WAIT: Duration = Duration::from_secs(20);
+/// The same for one that has just waited in vain for the blocks of an ended epoch, in which it has nobody left to vote with.
+const NEW_BLOCK_WAIT_AFTER_MISSED_EPOCH: Duration = Duration::from_secs(3);
 /// How long one that has data of its own waits for peers that have nothing to give.
 const HELP_WAIT: Duration = Duration::from_secs(40);
 /// A validator that gets fewer index entries than this in so long asks whether its peers have the planned height at all.
@@ -85,10 +87,11 @@ impl Plan {
         least: Height,
         own: &OwnHistory,
         liars_max: Option<usize>,
+        wait: Duration,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let Some(founding) = founding else { return std::future::pending().await };
-        tokio::time::sleep(NEW_BLOCK_WAIT).await;
+        tokio::time::sleep(wait).await;
         let highest = anchor::find_highest(peers, least, liars_max).await;
         Self::at_or_below(peers, founding, highest, least, own, answered).await
     }
@@ -192,7 +195,7 @@ impl Plan {
             let later = tokio::select! {
                 biased;
                 plan = Self::make(peers, founding, least, own) => plan,
-                plan = Self::make_without_new_block(peers, founding, least, own, liars_max, &answered) => plan,
+                plan = Self::make_without_new_block(peers, founding, least, own, liars_max, NEW_BLOCK_WAIT, &answered) => plan,
             };
             plan = Self { least: self.least, ..later? };
             let (later, folder) = (plan.clone(), work.to_owned());
@@ -260,6 +263,16 @@ impl Plan {
             Ok(outcome.map(drop)?)
         })
         .await
+    }
+}
+
+/// How long a validator with this `trouble` waits before it plans [without a new block](Plan::make_without_new_block).
+pub fn new_block_wait(peers: &Servers, trouble: Option<&Error>) -> Duration {
+    match trouble {
+        Some(&Error::Node(NodeError::FarBehind(height))) if anchor::is_of_ended_epoch(peers, height) => {
+            NEW_BLOCK_WAIT_AFTER_MISSED_EPOCH
+        }
+        _ => NEW_BLOCK_WAIT,
     }
 }
 
