@@ -189,7 +189,8 @@ impl Storm<'_> {
         self.crash(&Vec::from_iter(self.running().into_iter().filter(stops))).await;
         let missed = self.epoch() - (self.simulation.last_vote(stale).view >> u32::BITS);
         self.say(format!("only {quorum:?} and {witness} go on, and server {stale} has missed {missed} epochs"));
-        self.count(format!("ends with a validator that has missed {missed} epochs"));
+        let at_least = if missed >= 3 { "3 or more".into() } else { missed.to_string() };
+        self.count(format!("ends with a validator that has missed {at_least} epochs"));
         if missed > 0 && self.chance(0.15) {
             self.say(format!("server {stale} has lost its state"));
             self.count("lost states");

@@ -227,9 +227,13 @@ fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
     let failures: String = storms.into_iter().filter_map(Result::err).collect();
     assert!(failures.is_empty(), "some storms broke a promise. To replay them:\n{failures}");
     if count >= 16 && test.contains("absences") {
-        for what in
-            ["joins", "drops", "moves", "crashes at a boundary", "ends with a validator that has missed 3 epochs"]
-        {
+        for what in [
+            "joins",
+            "drops",
+            "moves",
+            "crashes at a boundary",
+            "ends with a validator that has missed 3 or more epochs",
+        ] {
             assert!(counts.contains_key(what), "these storms had no {what}");
         }
     } else if count >= 16 && test.starts_with("beside_witnesses") {
