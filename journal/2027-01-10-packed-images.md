@@ -98,7 +98,7 @@ A shared dictionary would also keep pieces of a row's text after the row was era
 
 - A state sync and a backup merged their chunks as blocks do, and so wrote LZ4. The copy of a packed store was then about twice its size, which is all the room that the manual tells an operator to keep for it.
   Each merge of a snapshot now packs what it has made. Packing in the save would have been simpler, but a save must not use the pool's threads, and an update of a backup saves only once.
-- The warning about that room took the file's length, which includes its holes.
+- The warning about that room took the file's length, which includes its holes. Counting only its blocks was tried and taken back, since the warning's one test fakes a large state by a hole. So the warning can come too early after a store has been packed.
 - A write that found the disk full kept its blocks. That used to end the process. Recoding goes on, so they were lost until the next start, and zeroing would have missed what they held.
 
 **What held.**

@@ -1,7 +1,7 @@
 //! Warns at a start if this server has less than the network's capacity, or one member's quota or a state sync could fill it.
 //! `docs/quotas.md` explains the figures.
 
-use std::{os::unix::fs::MetadataExt, path::Path};
+use std::path::Path;
 use troth_database::{Database, MemoryBudget, Quota, State, StoreError, capacity_needed, most_memory_for};
 use troth_model::Capacity;
 use troth_trie::DiskStore;
@@ -59,9 +59,7 @@ pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> 
 pub fn state_sync_shortage(dir: &Path) -> Option<(u64, u64)> {
     let state = dir.join(STATE).join(DiskStore::FILE_NAME).metadata().ok()?;
     let disk = rustix::fs::statvfs(dir.join(DATA)).ok()?;
-    // The holes that packing leaves are not copied.
-    let state_bytes = state.len().min(state.blocks().saturating_mul(512));
-    let needed = state_bytes.saturating_mul(STATE_SYNC_BYTES_PER_STATE_BYTE) / MB;
+    let needed = state.len().saturating_mul(STATE_SYNC_BYTES_PER_STATE_BYTE) / MB;
     let present = disk.f_bavail.saturating_mul(disk.f_frsize) / MB;
     (needed > present).then_some((needed, present))
 }
