@@ -79,6 +79,7 @@ pub struct Limits {
     /// The transactions that are taken from one member's own key, and as much again from its staff's.
     pub member_bytes_per_s: usize,
     /// What one member may keep up in the blocks that this server proposes. A one-row insert costs about 200.
+    /// Under rules 4, 32 bytes of new index nodes count as a unit if they come to more.
     pub member_work: u64,
     /// What all leaders together order in a second while a validator lags, and seven times what one member gets then. The
     /// slowest machine must be able to execute it. Give all servers the same, or those with more may lose their rounds.

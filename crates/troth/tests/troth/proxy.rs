@@ -294,7 +294,7 @@ fn psql_lists_and_describes_tables() {
         let said = said(Command::new("psql").args(["-XA", &proxy.url(), "-c", command]));
         assert!(lines.iter().all(|line| said.ok().contains(line)), "wanted {lines:?} in {}", said.out);
     };
-    shows(r"\dt", &["public|Odd things|table", "public|entries|table", "public|funds|table", "(19 rows)"]);
+    shows(r"\dt", &["public|Odd things|table", "public|entries|table", "public|funds|table", "(20 rows)"]);
     shows(r"\d+", &["public|troth_receipts|table"]);
     shows(
         r"\d entries",

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { connect, memoryStorage, type Phone, sql } from "troth";
 import { startCache, type TestCache } from "../../../testing/cache.js";
-import { asText, type Client } from "./clients.js";
+import { asRefusal, asText, type Client } from "./clients.js";
 import type { Question, Scenario } from "./scenario.js";
 
 /** The first phone of a run comes back for each of these questions, with whatever header it saw last. */
@@ -16,7 +16,8 @@ function newPhone({ cluster }: Scenario, cache: TestCache): Promise<Phone> {
 }
 
 const throughCache = (phone: Phone): Client => ({
-  run: async ([text = ""]) => ({ answers: [asText((await phone.query(sql.raw(text), { cached: true })).rows)] }),
+  run: ([text = ""]) =>
+    phone.query(sql.raw(text), { cached: true }).then(({ rows }) => ({ answers: [asText(rows)] }), asRefusal),
 });
 
 export const cachedQuery: Question = {

@@ -108,6 +108,12 @@ async function proxy(net: string, queryMode: string): Promise<Client> {
   };
 }
 
+/** The package throws where PostgreSQL gives an error. */
+export function asRefusal(error: unknown): Result {
+  if (error instanceof TrothError && ["invalid", "rejected"].includes(error.kind)) return { error: error.message };
+  throw error;
+}
+
 export async function fromPackage(net: string): Promise<Client> {
   const [phone, key] = await Promise.all([newPhone(net), keyOf(net, 1)]);
   const failure = (outcome: Outcome) => {
@@ -135,11 +141,7 @@ export async function fromPackage(net: string): Promise<Client> {
   }
   return {
     run: (statements, beforeCommit) =>
-      (beforeCommit ? transact(statements, beforeCommit) : runAlone(statements.join())).catch((error) => {
-        if (error instanceof TrothError && ["invalid", "rejected"].includes(error.kind))
-          return { error: error.message };
-        throw error;
-      }),
+      (beforeCommit ? transact(statements, beforeCommit) : runAlone(statements.join())).catch(asRefusal),
     async save(query, file) {
       writeFileSync(file, (await phone.query(sql.raw(query), { keepProof: true })).proof ?? "");
     },

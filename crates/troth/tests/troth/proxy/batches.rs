@@ -1,12 +1,17 @@
 //! `BATCH`, through the proxy and in `troth sql`.
 
-use super::{KEY, Proxy, site_on};
+use super::{KEY, Proxy};
+use crate::harness::Site;
 
 #[test]
 fn a_write_that_is_too_large_goes_in_batches_and_resumes_where_it_stopped() {
     let indexes = "CREATE INDEX ON t (n);".repeat(7);
-    let site =
-        site_on(&format!("CREATE TABLE t (a TEXT, b INT, n INT CHECK (n < 100), PRIMARY KEY (a, b)); {indexes}"));
+    let mut site = Site::new();
+    site.write(
+        "schema.sql",
+        format!("CREATE TABLE t (a TEXT, b INT, n INT CHECK (n < 100), PRIMARY KEY (a, b)); {indexes}"),
+    );
+    site.up(&["--servers", "4", "--schema", "schema.sql", "--quota", "1=500"]);
     let proxy = Proxy::start(&site, &KEY);
     for a in ["it''s", "k", "l", "m"] {
         proxy.psql(&format!("INSERT INTO t SELECT '{a}', b, 0 FROM generate_series(1, 3000) b")).ok();
