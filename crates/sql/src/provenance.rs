@@ -75,6 +75,10 @@ impl Sql {
 }
 
 impl Provenance {
+    pub(crate) fn under(&self, catalogue: &Catalogue) -> Self {
+        Self { catalogue: catalogue.hash(), ..self.clone() }
+    }
+
     /// What the same statement comes to under `catalogue`. It is `None` if the plan was made by that one.
     pub fn replanned(&self, catalogue: &Catalogue) -> Option<Result<Command, SqlError>> {
         (self.catalogue != catalogue.hash()).then(|| self.sql.plan(catalogue).command)

@@ -99,10 +99,19 @@ impl WritePlan {
 
     /// The same write under `catalogue`. It is `None` if this one is for that catalogue already, or has no [`Provenance`].
     pub fn replanned(&self, catalogue: &Catalogue) -> Option<Result<Arc<Self>, SqlError>> {
-        Some(self.provenance.as_ref()?.replanned(catalogue)?.map(|command| match command {
+        let provenance = self.provenance.as_ref()?;
+        Some(provenance.replanned(catalogue)?.map(|command| match command {
             Command::PlannedWrite(plan) if self.is_for_effect => plan.with_fallible_outputs().into(),
             Command::PlannedWrite(plan) => plan,
-            _ => unreachable!("the text alone decides which kind of command it is"),
+            // Under newer rules validators can compute what the client had to.
+            Command::Write(mut statements) => {
+                let statement = statements.pop().expect("a write of rows is one statement");
+                let id = statement.written_table().expect("it writes rows");
+                let table = catalogue.table(id).expect("it was bound to that table");
+                let plan = Self::new(id, table, catalogue.rules(), statement);
+                Self { provenance: Some(provenance.under(catalogue)), is_for_effect: self.is_for_effect, ..plan }.into()
+            }
+            _ => unreachable!("the text alone decides whether it is a write"),
         }))
     }
 
