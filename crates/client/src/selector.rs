@@ -35,6 +35,8 @@ const HINT_FETCH_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 pub(crate) struct ServerSelector {
     favourite: Option<usize>,
+    /// The server that the program has last named in [`Self::prefer`].
+    preferred: Option<usize>,
     standings: Vec<Standing>,
     /// The least that a short answer has taken on an open connection. Were it a mean, a server could teach the client
     /// to wait by slowing down little by little.
@@ -73,6 +75,7 @@ impl ServerSelector {
     pub fn new(servers: usize, faults: usize, seed: u64) -> Self {
         Self {
             favourite: None,
+            preferred: None,
             standings: vec![Standing::default(); servers],
             pace: None,
             faults,
@@ -198,7 +201,12 @@ impl ServerSelector {
         self.standings.iter_mut().for_each(|standing| standing.is_passed_over = true);
         let standing = &mut self.standings[server];
         *standing = Standing { open_tasks: standing.open_tasks, ..Standing::default() };
+        self.preferred = Some(server);
         self.suggest(server);
+    }
+
+    pub fn is_favourite_preferred(&self) -> bool {
+        self.favourite.is_some() && self.favourite == self.preferred
     }
 
     /// Asks `server` first, unless something is held against it.
