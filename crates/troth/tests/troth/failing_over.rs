@@ -92,7 +92,7 @@ fn a_write_is_not_sent_to_a_server_that_fell_silent_while_its_client_was_idle() 
     let signed = runtime.block_on(client.sign(&site.key(), statements)).unwrap();
     let writer = LightClient::new(&Servers::new(&site.network()).unwrap(), Limits::default());
     writer.vouch_for_committee(Duration::MAX);
-    writer.prefer(3);
+    writer.suggest(3);
     signal(site.pid(3), Signal::STOP);
     let outcome = runtime.block_on(writer.send(&signed));
     signal(site.pid(3), Signal::CONT);
