@@ -103,13 +103,13 @@ impl WritePlan {
         Some(provenance.replanned(catalogue)?.map(|command| match command {
             Command::PlannedWrite(plan) if self.is_for_effect => plan.with_fallible_outputs().into(),
             Command::PlannedWrite(plan) => plan,
-            // Under newer rules validators can compute what the client had to.
+            // Under newer rules validators can compute what the client had to. It still reads, since its caller counts the rows.
             Command::Write(mut statements) => {
                 let statement = statements.pop().expect("a write of rows is one statement");
                 let id = statement.written_table().expect("it writes rows");
                 let table = catalogue.table(id).expect("it was bound to that table");
                 let plan = Self::new(id, table, catalogue.rules(), statement);
-                Self { provenance: Some(provenance.under(catalogue)), is_for_effect: self.is_for_effect, ..plan }.into()
+                Self { provenance: Some(provenance.under(catalogue)), ..plan }.into()
             }
             _ => unreachable!("the text alone decides whether it is a write"),
         }))

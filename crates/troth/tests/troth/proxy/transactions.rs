@@ -124,13 +124,15 @@ fn a_parameter_runs_wherever_its_value_would_as_a_literal() {
 #[test]
 fn a_write_that_was_planned_under_rules_3_goes_on_when_validators_turn_out_to_compute_it() {
     let site = crate::harness::Site::openhand_under(troth_model::Rules::V3, 4);
+    let proxy = Proxy::start(&site, &KEY);
     crate::governance::pass(&site, "SET RULES 4");
     crate::harness::until("rules 4 apply", || site.sql("SELECT count(*) FROM troth_erasures").code == 0);
     let add =
         "UPDATE funds f SET budget = CASE WHEN f.budget > 9 THEN 0 ELSE coalesce(f.budget, 0) + 2 END WHERE id = 7";
+    assert_eq!(proxy.psql(add).ok(), "UPDATE 1\n");
     site.sql_with(&["--home", "new"], add).expect("committed");
     let in_transaction = site.sql_with(&["--home", "newer"], &format!("BEGIN; {add}; {add}; COMMIT"));
     assert_eq!(in_transaction.code, 0, "{}", in_transaction.stderr);
     let budget = site.sql_with(&["--strict"], "SELECT budget FROM funds WHERE id = 7").expect("verified");
-    assert_eq!(budget["rows"], serde_json::json!([[6]]));
+    assert_eq!(budget["rows"], serde_json::json!([[8]]));
 }
