@@ -101,9 +101,12 @@ impl WritePlan {
     pub fn replanned(&self, catalogue: &Catalogue) -> Option<Result<Arc<Self>, SqlError>> {
         let provenance = self.provenance.as_ref()?;
         Some(provenance.replanned(catalogue)?.map(|command| match command {
-            Command::PlannedWrite(plan) if self.is_for_effect => plan.with_fallible_outputs().into(),
-            Command::PlannedWrite(plan) => plan,
             // Under newer rules validators can compute what the client had to. It still reads, since its caller counts the rows.
+            Command::PlannedWrite(plan) if self.is_for_effect => {
+                let plan = plan.with_fallible_outputs();
+                Self { is_for_effect: self.is_plain() || !plan.is_plain(), ..plan }.into()
+            }
+            Command::PlannedWrite(plan) => plan,
             Command::Write(mut statements) => {
                 let statement = statements.pop().expect("a write of rows is one statement");
                 let id = statement.written_table().expect("it writes rows");

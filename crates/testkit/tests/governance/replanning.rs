@@ -141,3 +141,23 @@ fn what_rules_1_lack_is_not_refused_without_asking_the_network() {
     troth_sql::parse(sql, &[], &catalogue(Rules::NEWEST)).unwrap();
     assert!(troth_sql::parse(sql, &[], &catalogue(Rules::V1)).unwrap_err().may_be_outdated);
 }
+
+/// The proxy takes a count of 0 after an abort to mean that there is nothing left to write.
+#[test]
+fn a_computed_write_still_counts_its_rows_once_newer_rules_let_validators_compute_it() {
+    for returning in ["", "RETURNING *", "RETURNING id + 1"] {
+        let mut network = Network::new();
+        network.run(1, "INSERT INTO notes VALUES (1, 1), (2, 1)");
+        let (old, sql) = (catalogue(Rules::V3), format!("UPDATE notes SET memo = coalesce(memo, 'x') {returning}"));
+        let planned = troth_sql::Sql::new(&sql, &[]).plan(&old).command;
+        let Ok(troth_sql::Command::PlannedWrite(plan)) = planned else { panic!("the client computes it") };
+        let mut builder = troth_client::TransactionBuilder::default();
+        let mut reading = builder.run(plan.for_effect(), &old).unwrap().unwrap();
+        network.chain.complete(&mut reading).unwrap();
+        assert_eq!(reading.rows_written(), Some(2), "{sql}");
+        builder.finish(reading);
+        let transaction = network.chain.sign(&key(1), builder.close().unwrap());
+        assert_eq!(code(&network.include(transaction)), COMMITTED);
+        assert_eq!(network.rows("SELECT memo FROM notes"), ["x", "x"]);
+    }
+}
