@@ -154,6 +154,8 @@ pub fn expressions(text: &str) -> Checked<Vec<Expr>> {
 /// The name as SQL, in double quotes if it needs them.
 pub fn quoted_name(name: &str) -> String {
     match expressions(name).as_deref() {
+        // PostgreSQL has reserved this word since version 16, and would read it as a function.
+        _ if name == "system_user" => format!("\"{name}\""),
         Ok([Expr { form: Form::Column { name: read, .. }, .. }]) if read.text == name => name.to_owned(),
         _ => format!("\"{}\"", name.replace('"', "\"\"")),
     }

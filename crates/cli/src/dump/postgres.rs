@@ -275,6 +275,15 @@ mod tests {
     use troth_model::Condition;
 
     #[test]
+    fn a_check_quotes_a_name_that_only_postgresql_reserves() {
+        let mut schema = troth_sql::Schema::new();
+        schema.read("CREATE TABLE t (id INT PRIMARY KEY, system_user TEXT CHECK (system_user <> ''))").unwrap();
+        let table = schema.finish().find("t").unwrap().1.clone();
+        let script = Export::new(&table, &[], ["id", "system_user"].into_iter(), false).keys_and_rules();
+        assert!(script.contains(r#"CHECK ("system_user" <> '')"#), "{script}");
+    }
+
+    #[test]
     fn a_nul_in_a_pattern_or_a_comment_never_reaches_psql() {
         let mut schema = troth_sql::Schema::new();
         schema.read("CREATE TABLE t (id INT PRIMARY KEY, s TEXT CHECK (s LIKE 'a%'))").unwrap();
