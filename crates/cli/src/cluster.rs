@@ -11,7 +11,7 @@ mod quotas;
 
 pub(crate) use parties::public_key;
 
-use crate::{Interrupt, files, lab, show, sites};
+use crate::{Interrupt, files, lab, show};
 use anyhow::{Context, Result, anyhow, ensure};
 use load::{Load, Options};
 use local::{Cluster, PEER_PORT_OFFSET};
@@ -23,6 +23,7 @@ use std::{
     time::Duration,
 };
 use troth_database::StateBuilder;
+use troth_describe::sites;
 use troth_model::{Catalogue, Network, Notice, PublicKey, Rules, Site, WitnessList};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::Schema;

@@ -14,7 +14,6 @@ mod proposal;
 mod proxy;
 mod replicate;
 mod serve;
-mod sites;
 mod size;
 mod sql;
 mod status;

@@ -1,17 +1,14 @@
 //! `troth proposal`.
 
-mod fetch;
 mod file;
 pub mod fuzzing;
-mod precedents;
-mod words;
+mod source;
 
 use crate::{
     connect, files,
     show::{self, Format, Report, Sheet, Style},
 };
 use anyhow::{Context, Result, ensure};
-use fetch::{Reader, Status};
 use serde_json::json;
 use std::{
     collections::BTreeMap,
@@ -19,6 +16,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
 };
+use troth_describe::proposal::{Approved, Status, words};
 use troth_model::{Approval, Catalogue, Datum, Hash};
 
 /// The list has the oldest first. To bound its memory, a longer one is sorted only in parts of this length.
@@ -72,11 +70,14 @@ enum Action {
 }
 
 pub fn run(Args { action }: Args) -> Result<ExitCode> {
-    let (result, format) = match action {
-        Action::List { all, connect, format } => (list(&connect, all, format), format),
-        Action::Show { id, save, connect, format } => (show(&connect, id, save.as_deref(), format), format),
-        Action::Sign { id, key, from, connect } => (sign(&connect, id, &key, from.as_deref()), Format::Table),
-    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (result, format) = runtime.block_on(async {
+        match action {
+            Action::List { all, connect, format } => (list(&connect, all, format).await, format),
+            Action::Show { id, save, connect, format } => (show(&connect, id, save.as_deref(), format).await, format),
+            Action::Sign { id, key, from, connect } => (sign(&connect, id, &key, from.as_deref()).await, Format::Table),
+        }
+    });
     let Err(error) = result else { return Ok(ExitCode::SUCCESS) };
     let report = Report::from(error.downcast::<troth_client::Error>()?);
     let exit_code = report.exit_code();
@@ -84,54 +85,57 @@ pub fn run(Args { action }: Args) -> Result<ExitCode> {
     Ok(exit_code.into())
 }
 
-fn list(connect: &connect::Args, all: bool, format: Format) -> Result<()> {
-    let mut reader = Reader::connect(connect)?;
+async fn list(connect: &connect::Args, all: bool, format: Format) -> Result<()> {
+    let mut reader = source::reader(connect).await?;
     let mut sheet = Sheet::new(format, ["id", "status", "approvals", "needed", "member", "expires_at", "title"]);
     let (needed, mut lines) = (reader.needed, BTreeMap::new());
     let mut flush = |lines: BTreeMap<_, [Datum; 7]>| lines.values().try_for_each(|line| sheet.push(line));
-    reader.for_each(all, |entry| {
-        let place = (entry.proposal.expires_at, entry.id);
-        let line = [
-            Datum::Text(entry.id.to_string()),
-            Datum::Text(entry.status.name().into()),
-            Datum::Integer(entry.counted_approvals().count() as i128),
-            if entry.status == Status::Open { Datum::Integer(needed.into()) } else { Datum::Null },
-            Datum::Integer(entry.proposal.member.into()),
-            Datum::Time(entry.proposal.expires_at),
-            Datum::Text(entry.proposal.title),
-        ];
-        lines.insert(place, line);
-        if lines.len() == SORTED_LINES_MAX {
-            flush(std::mem::take(&mut lines))?;
-        }
-        Ok(())
-    })?;
+    reader
+        .for_each(all, |entry| {
+            let place = (entry.proposal.expires_at, entry.id);
+            let line = [
+                Datum::Text(entry.id.to_string()),
+                Datum::Text(entry.status.name().into()),
+                Datum::Integer(entry.counted_approvals().count() as i128),
+                if entry.status == Status::Open { Datum::Integer(needed.into()) } else { Datum::Null },
+                Datum::Integer(entry.proposal.member.into()),
+                Datum::Time(entry.proposal.expires_at),
+                Datum::Text(entry.proposal.title),
+            ];
+            lines.insert(place, line);
+            if lines.len() == SORTED_LINES_MAX {
+                flush(std::mem::take(&mut lines))?;
+            }
+            Ok(())
+        })
+        .await?;
     flush(lines)?;
-    Ok(Report::Verified { sheet, warrant: reader.warrant, saved: None }.print(format, Style::default())?)
+    Ok(Report::Verified { sheet, warrant: reader.source.warrant().clone(), saved: None }
+        .print(format, Style::default())?)
 }
 
-fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) -> Result<()> {
-    let mut reader = Reader::connect(connect)?;
-    let entry = reader.one(id)?;
+async fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) -> Result<()> {
+    let mut reader = source::reader(connect).await?;
+    let entry = reader.one(id).await?;
     if let Some(path) = save {
         file::save(path, &entry.proposal, &reader.catalogue)?;
     }
-    let (is_open, later) = (entry.status == Status::Open, reader.later_edits(&entry)?);
-    let warning = reader.warning_of_sites(&entry)?;
+    let (is_open, later) = (entry.status == Status::Open, reader.later_edits(&entry).await?);
+    let warning = reader.warning_of_sites(&entry).await?;
     if format == Format::Json {
         let approval =
-            |one: &fetch::Approved| json!({"member": one.member, "key": one.key, "at": one.at, "counts": one.counts});
+            |one: &Approved| json!({"member": one.member, "key": one.key, "at": one.at, "counts": one.counts});
         let line = json!({
             "status": "verified",
-            "as_of": reader.warrant.as_of,
-            "height": reader.warrant.header.header().height,
-            "header": reader.warrant.header.hash(),
+            "as_of": reader.source.warrant().as_of,
+            "height": reader.source.warrant().header.header().height,
+            "header": reader.source.warrant().header.hash(),
             "proposal": id,
             "state": entry.status.name(),
             "title": entry.proposal.title,
             "member": entry.proposal.member,
             "expires_at": entry.proposal.expires_at,
-            "changes": words::changes(&entry.proposal, &reader.catalogue, &later),
+            "changes": words::changes(&entry.proposal.changes, &reader.catalogue, &later),
             "warnings": warning.as_slice(),
             "needed": is_open.then_some(reader.needed),
             "approvals": Vec::from_iter(entry.approvals.iter().map(approval)),
@@ -150,19 +154,20 @@ fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Format) 
         let key = Datum::Text(one.key.to_string());
         sheet.push(&[Datum::Integer(one.member.into()), key, Datum::Time(one.at), Datum::Boolean(one.counts)])?;
     }
-    Ok(Report::Verified { sheet, warrant: reader.warrant, saved: None }.print(format, Style::default())?)
+    Ok(Report::Verified { sheet, warrant: reader.source.warrant().clone(), saved: None }
+        .print(format, Style::default())?)
 }
 
-fn sign(connect: &connect::Args, id: Hash, key: &Path, from: Option<&Path>) -> Result<()> {
+async fn sign(connect: &connect::Args, id: Hash, key: &Path, from: Option<&Path>) -> Result<()> {
     let key = files::key(key)?;
     let ((proposal, catalogue), warning) = match from {
         Some(path) => (file::load(path, connect.network()?.id, id)?, None),
         None => {
-            let mut reader = Reader::connect(connect)?;
-            let entry = reader.one(id)?;
+            let mut reader = source::reader(connect).await?;
+            let entry = reader.one(id).await?;
             ensure!(entry.status == Status::Open, "proposal {id} is {}, so it cannot be approved", entry.status.name());
-            ensure!(reader.is_own_key(key.public())?, "only a member's own key can approve, and this is not one");
-            let warning = reader.warning_of_sites(&entry)?;
+            ensure!(reader.is_own_key(key.public()).await?, "only a member's own key can approve, and this is not one");
+            let warning = reader.warning_of_sites(&entry).await?;
             ((entry.proposal, Catalogue::clone(&reader.catalogue)), warning)
         }
     };

@@ -1,7 +1,7 @@
 //! `troth sql`.
 
 mod complete;
-pub mod describe;
+mod describe;
 mod progress;
 mod runner;
 mod script;

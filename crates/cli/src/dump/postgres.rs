@@ -3,8 +3,8 @@
 //! Members choose the names and the text, and the script runs with its loader's rights. So every name and value is quoted
 //! here, and the text of a view, which PostgreSQL might read otherwise than Troth does, is only ever a comment.
 
-use crate::sql::describe;
 use std::io::{self, Write};
+use troth_describe::schema as describe;
 use troth_model::{Catalogue, Column, ColumnId, Datum, KeyPart, RuleKind, Table, Term, Type};
 use troth_sql::spell;
 

@@ -1,7 +1,8 @@
 //! For `troth-fuzz`: a proposal's way to a signer who is offline.
 
-use super::{file, words};
+use super::file;
 use anyhow::Result;
+use troth_describe::proposal::words;
 use troth_model::{Catalogue, Hash, Proposal};
 
 pub fn show_saved_proposal(proposal: &Proposal, catalogue: &Catalogue) -> Result<String> {

@@ -2,8 +2,9 @@
 
 use crate::show::{self, Format, Sheet, Style, inert};
 use std::io::{self, Write};
-use troth_model::{Catalogue, Datum, Index, Rule, RuleKind, Table, system};
-use troth_sql::spell::{self, names};
+use troth_describe::schema::{self, column_type, condition, declared_first, key, rule};
+use troth_model::{Catalogue, Datum, Table};
+use troth_sql::spell;
 
 pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
     let row = |table: &Table| {
@@ -40,19 +41,10 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
     };
     let rows = table.visible_columns().map(|(_, column)| {
         let default = spell::default(column).unwrap_or_default();
-        let kind = match &column.kind {
-            troth_model::Type::Enum { name, labels } => format!("{name} ({})", labels.join(", ")),
-            kind => kind.to_string(),
-        };
-        [column.name.clone(), kind, if column.nullable { "" } else { "not null" }.into(), default]
+        [column.name.clone(), column_type(column), if column.nullable { "" } else { "not null" }.into(), default]
     });
     print(["column", "type", "nullable", "default"], rows)?;
-    list(
-        "Indexes",
-        table
-            .ready_indexes()
-            .map(|(_, index)| format!("{} ({}){}", index.name, key(table, index), condition(table, index))),
-    )?;
+    list("Indexes", table.ready_indexes().map(|(_, index)| schema::index(table, index)))?;
     let views = table.materialized_views().filter(|(_, view)| view.is_ready());
     list("Materialized views", views.map(|(_, view)| format!("{} ({})", view.name, key(table, view))))?;
     list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables()))))?;
@@ -66,7 +58,7 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
     });
     list("Erasable", erasable)?;
     let building = table.indexes.iter().filter(|index| !index.is_ready() && !index.is_dropped());
-    let building = building.map(|index| format!("{} ({}){}", index.name, key(table, index), condition(table, index)));
+    let building = building.map(|index| schema::index(table, index));
     let unchecked =
         table.unchecked_rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue.tables())));
     list("Waiting for `troth job run`", building.chain(unchecked))?;
@@ -76,60 +68,6 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
 fn comments(catalogue: &Catalogue, relation: &str) -> io::Result<()> {
     let own = catalogue.annotations().comments.iter().filter(|comment| comment.relation == relation);
     list("Comments", own.map(|comment| format!("{}: {}", comment.column.as_deref().unwrap_or(relation), comment.text)))
-}
-
-fn declared_first(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {
-    let (system, declared) = catalogue.tables().split_at(system::tables().len());
-    let is_system = |table: &&Table| table.name.starts_with(system::PREFIX);
-    let (late, declared): (Vec<_>, Vec<_>) = declared.iter().partition(is_system);
-    declared.into_iter().chain(system).chain(late)
-}
-
-/// For a materialized view, it is the query of all that validators keep.
-pub fn key(table: &Table, index: &Index) -> String {
-    if let Some(view) = index.materialized_view(table) {
-        return spell::totals(table, &view.totals, index.condition.as_ref());
-    }
-    let declared = troth_sql::index_key_text(index, table);
-    if declared.is_empty() { names(table, &table.primary_key) } else { declared }
-}
-
-/// What follows the key of a partial index. It is empty for any other.
-pub fn condition(table: &Table, index: &Index) -> String {
-    index
-        .condition
-        .as_ref()
-        .filter(|_| !index.is_view())
-        .map_or(String::new(), |condition| format!(" WHERE {}", spell::condition(table, condition)))
-}
-
-/// `tables` are all those that the rule may refer to.
-pub fn rule(rule: &Rule, table: &Table, tables: &[Table]) -> String {
-    match &rule.kind {
-        RuleKind::System => "only the network writes here".into(),
-        RuleKind::NoUpdate => "no member may update a row".into(),
-        RuleKind::NoUpdateOf(column) => format!("no member may update the column {}", names(table, &[*column])),
-        RuleKind::Actions(actions) => actions.to_string().trim_start().into(),
-        RuleKind::NoDelete => "no member may delete a row".into(),
-        RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
-        RuleKind::Check(check) => format!("CHECK ({})", spell::condition(table, check)),
-        RuleKind::TextCheck { derived, condition } => {
-            format!("CHECK ({})", spell::text_check(table, derived, condition))
-        }
-        RuleKind::Unique(_) | RuleKind::UniqueIgnoringCase { .. } | RuleKind::UniqueIgnoringUnicodeCase { .. } => {
-            format!("UNIQUE ({})", spell::unique_key(table, &rule.kind))
-        }
-        RuleKind::Balance(balance) => spell::balance(table, balance),
-        RuleKind::References { columns, parent, parent_columns } => {
-            let parent = &tables[usize::from(parent.0)];
-            format!(
-                "FOREIGN KEY ({}) REFERENCES {} ({})",
-                names(table, columns),
-                troth_sql::quoted_name(&parent.name),
-                names(parent, parent_columns)
-            )
-        }
-    }
 }
 
 fn print<const N: usize>(columns: [&str; N], mut rows: impl Iterator<Item = [String; N]>) -> io::Result<()> {

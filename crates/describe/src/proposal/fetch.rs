@@ -1,19 +1,16 @@
 //! Reads proposals and their approvals by verified queries, all as of one height.
 
 use super::precedents::{self, Precedents};
-use crate::{connect, sites};
-use anyhow::{Context, Result, bail};
+use crate::sites;
+use anyhow::{Context, Result, bail, ensure};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use tokio::runtime::Runtime;
-use troth_client::{LightClient, Limits, Warrant};
 use troth_model::{
-    Catalogue, Change, Datum, Hash, Height, Moment, Proposal, PublicKey, SchemaEdit, Version, row, supermajority,
-    system, time, wire,
+    Catalogue, Change, Datum, Hash, Height, Proposal, PublicKey, SchemaEdit, Timestamp, Version, row, supermajority,
+    time, wire,
 };
-use troth_sql::{Command, Plan};
 
 const UNKNOWN_FORMAT: &str = "the network keeps its proposals in an unknown format; update Troth";
 /// Any member can make thousands of proposals of 60 KiB, so only this many are held at a time.
@@ -21,18 +18,37 @@ const PROPOSALS_PER_PAGE: usize = 128;
 /// How many keys or ids one query looks up.
 const LOOK_UPS_PER_QUERY: usize = 256;
 
-pub struct Reader {
+/// A light client.
+#[expect(async_fn_in_trait, reason = "its futures stay on one thread")]
+pub trait Source {
+    fn network(&self) -> Hash;
+
+    /// The one that came with the newest answer.
+    async fn catalogue(&mut self) -> Result<Arc<Catalogue>>;
+
+    async fn select(&mut self, sql: &str, parameters: &[Datum]) -> Result<Answer>;
+}
+
+/// Verified rows.
+pub struct Answer {
+    pub rows: Vec<Vec<Datum>>,
+    pub as_of: Height,
+    /// The date of the header that proved them.
+    pub time: Timestamp,
+}
+
+pub struct Reader<S> {
+    /// The present members, in order.
+    pub members: Vec<i64>,
     /// How many approvals an open proposal needs.
     pub needed: u64,
     /// That of the height that is read.
     pub catalogue: Arc<Catalogue>,
-    /// That of the last query.
-    pub warrant: Warrant,
+    pub source: S,
+    height: Height,
     /// The date of the height that is read, in seconds since 1970.
     now: i64,
     precedents: Precedents,
-    light_client: LightClient,
-    runtime: Runtime,
 }
 
 pub struct Entry {
@@ -63,43 +79,39 @@ pub struct Approved {
     pub counts: bool,
 }
 
-impl Reader {
-    pub fn connect(args: &connect::Args) -> Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let light_client = args.light_client(Limits::default())?;
-        if light_client.catalogue().find(system::proposals::NAME).is_none() {
-            // The network may have been upgraded since.
-            runtime.block_on(light_client.refresh_catalogue())?;
-        }
-        if light_client.catalogue().find(system::proposals::NAME).is_none() {
-            bail!("this network takes no proposals; they need version 2 of the rules");
-        }
-        let members =
-            runtime.block_on(light_client.select(plan(&light_client, "SELECT member FROM troth_members", &[])?))?;
-        let now = members.warrant.header.header().time.int() / 1000;
-        let mut reader = Self {
-            precedents: Precedents::default(),
-            catalogue: light_client.catalogue(),
-            needed: supermajority(members.rows.len() as u64),
-            warrant: members.warrant,
-            now,
-            light_client,
-            runtime,
+impl<S: Source> Reader<S> {
+    pub async fn new(mut source: S) -> Result<Self> {
+        let Answer { rows, as_of, time } =
+            source.select("SELECT member FROM troth_members ORDER BY member", &[]).await?;
+        let number = |row: &Vec<Datum>| match row[..] {
+            [Datum::Integer(member)] => Ok(member as i64),
+            _ => bail!(UNKNOWN_FORMAT),
         };
-        let start = reader.select("SELECT first_height FROM troth_epochs ORDER BY number DESC LIMIT 1", &[])?;
+        let mut reader = Self {
+            members: rows.iter().map(number).collect::<Result<_>>()?,
+            needed: supermajority(rows.len() as u64),
+            catalogue: source.catalogue().await?,
+            source,
+            height: as_of,
+            now: time.int() / 1000,
+            precedents: Precedents::default(),
+        };
+        let start =
+            reader.select("SELECT first_height FROM troth_epochs {as_of} ORDER BY number DESC LIMIT 1", &[]).await?;
         if let Some(&Datum::Integer(height)) = start.first().and_then(|row| row.first()) {
             reader.precedents.epoch_start = Height(height as u64);
         }
-        let sql = "SELECT member, _since, _until FROM troth_members FOR SYSTEM_TIME ALL ORDER BY _since";
-        for row in reader.select(sql, &[])? {
+        let sql = "SELECT member, _since, _until FROM troth_members FOR SYSTEM_TIME ALL WHERE {so_far} ORDER BY _since";
+        for row in reader.select(sql, &[]).await? {
             let [Datum::Integer(member), Datum::Integer(since), until] = &row[..] else { bail!(UNKNOWN_FORMAT) };
-            reader.precedents.members.insert(*member as i64, (*until == Datum::Null).then_some(Version(*since as i64)));
+            let has_ended = matches!(until, &Datum::Integer(until) if Version(until as i64).height() <= as_of);
+            reader.precedents.members.insert(*member as i64, (!has_ended).then_some(Version(*since as i64)));
         }
         Ok(reader)
     }
 
     /// Gives `take` the open proposals, or `all` of them, in the order of their ids.
-    pub fn for_each(&mut self, all: bool, mut take: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+    pub async fn for_each(&mut self, all: bool, mut take: impl FnMut(Entry) -> Result<()>) -> Result<()> {
         let filter = if all {
             String::new()
         } else {
@@ -107,31 +119,34 @@ impl Reader {
         };
         let mut last_id = Vec::new();
         loop {
-            let found = self.read_page(&format!("id > $1 {filter}"), last_id.clone(), |entry| {
-                last_id = entry.id.0.into();
-                if all || entry.status == Status::Open { take(entry) } else { Ok(()) }
-            })?;
+            let found = self
+                .read_page(&format!("id > $1 {filter}"), last_id.clone(), |entry| {
+                    last_id = entry.id.0.into();
+                    if all || entry.status == Status::Open { take(entry) } else { Ok(()) }
+                })
+                .await?;
             if found < PROPOSALS_PER_PAGE {
                 return Ok(());
             }
         }
     }
 
-    pub fn one(&mut self, id: Hash) -> Result<Entry> {
+    pub async fn one(&mut self, id: Hash) -> Result<Entry> {
         let mut found = None;
         self.read_page("id = $1", id.0.into(), |entry| {
             found = Some(entry);
             Ok(())
-        })?;
-        found.with_context(|| format!("there is no proposal {id} at height {}", self.warrant.as_of))
+        })
+        .await?;
+        found.with_context(|| format!("there is no proposal {id} at height {}", self.height))
     }
 
     /// The edits that lead from the schema for which `entry` was written to that of [`Self::catalogue`].
-    pub fn later_edits(&mut self, entry: &Entry) -> Result<Vec<SchemaEdit>> {
+    pub async fn later_edits(&mut self, entry: &Entry) -> Result<Vec<SchemaEdit>> {
         let mut edits = Vec::new();
         if entry.status != Status::Open && entry.proposal.changes.iter().any(|change| change.schema().is_some()) {
-            let sql = "SELECT encoded FROM troth_proposals WHERE enacted_at IS NOT NULL AND _since >= $1";
-            for row in self.select(sql, &[Datum::Integer(entry.version.0.into())])? {
+            let sql = "SELECT encoded FROM troth_proposals {as_of} WHERE enacted_at IS NOT NULL AND _since >= $1";
+            for row in self.select(sql, &[Datum::Integer(entry.version.0.into())]).await? {
                 edits.extend(decode(&row)?.changes.iter().filter_map(Change::schema).flat_map(|one| one.edits.clone()));
             }
         }
@@ -139,7 +154,7 @@ impl Reader {
     }
 
     /// Returns a warning if `entry` changes the validators or their sites, and the loss of one site could then halt the chain.
-    pub fn warning_of_sites(&mut self, entry: &Entry) -> Result<Option<String>> {
+    pub async fn warning_of_sites(&mut self, entry: &Entry) -> Result<Option<String>> {
         let changes = &entry.proposal.changes;
         let epoch = changes.iter().find_map(Change::epoch).cloned().unwrap_or_default();
         let moves = Vec::from_iter(changes.iter().filter_map(Change::site));
@@ -148,12 +163,13 @@ impl Reader {
             return Ok(None);
         }
         let mut named = BTreeMap::new();
-        for row in self.select("SELECT key, site FROM troth_sites", &[])? {
+        for row in self.select("SELECT key, site FROM troth_sites {as_of}", &[]).await? {
             let [Datum::Bytes(key), Datum::Text(site)] = &row[..] else { bail!(UNKNOWN_FORMAT) };
             named.insert(PublicKey(key[..].try_into()?), site.clone());
         }
         named.extend(moves.into_iter().map(|site| (site.server, site.name.clone())));
-        let newest = self.select("SELECT committee FROM troth_epochs ORDER BY number DESC LIMIT 1", &[])?;
+        let newest =
+            self.select("SELECT committee FROM troth_epochs {as_of} ORDER BY number DESC LIMIT 1", &[]).await?;
         let Some([Datum::Bytes(committee)]) = newest.first().map(Vec::as_slice) else { bail!(UNKNOWN_FORMAT) };
         let staying =
             committee.as_chunks().0.iter().map(|&key| PublicKey(key)).filter(|key| !epoch.dropped.contains(key));
@@ -161,30 +177,35 @@ impl Reader {
         Ok(sites::warning(after.iter().map(|key| named.get(key).map(String::as_str))))
     }
 
-    pub fn is_own_key(&mut self, key: PublicKey) -> Result<bool> {
-        let sql = "SELECT member FROM troth_keys WHERE key = $1 AND staff IS NULL";
-        Ok(!self.select(sql, &[Datum::Bytes(key.0.into())])?.is_empty())
+    pub async fn is_own_key(&mut self, key: PublicKey) -> Result<bool> {
+        let sql = "SELECT member FROM troth_keys {as_of} WHERE key = $1 AND staff IS NULL";
+        Ok(!self.select(sql, &[Datum::Bytes(key.0.into())]).await?.is_empty())
     }
 
     /// Gives `take` the first proposals that meet `filter`, in which `$1` stands for `id`, and counts them.
     ///
     /// A decoded proposal is many times larger than its row, so only one is decoded at a time.
-    fn read_page(&mut self, filter: &str, id: Vec<u8>, mut take: impl FnMut(Entry) -> Result<()>) -> Result<usize> {
+    async fn read_page(
+        &mut self,
+        filter: &str,
+        id: Vec<u8>,
+        mut take: impl FnMut(Entry) -> Result<()>,
+    ) -> Result<usize> {
         let sql = format!(
-            "SELECT encoded, id, enacted_at, _since FROM troth_proposals WHERE {filter} ORDER BY id LIMIT {PROPOSALS_PER_PAGE}"
+            "SELECT encoded, id, enacted_at, _since FROM troth_proposals {{as_of}} WHERE {filter} ORDER BY id LIMIT {PROPOSALS_PER_PAGE}"
         );
-        let rows = self.select(&sql, &[Datum::Bytes(id)])?;
-        let mut approvals = self.approvals(&Vec::from_iter(rows.iter().map(|row| row[1].clone())))?;
+        let rows = self.select(&sql, &[Datum::Bytes(id)]).await?;
+        let mut approvals = self.approvals(&Vec::from_iter(rows.iter().map(|row| row[1].clone()))).await?;
         let mut keys = Vec::new();
         for row in &rows {
             keys.extend(precedents::new_keys(&decode(row)?).map(|key| Datum::Bytes(key.0.into())));
         }
-        self.read_roles(&keys)?;
+        self.read_roles(&keys).await?;
         let schema = self.catalogue.schema_hash();
         for row in &rows {
             let [_, _, enacted_at, Datum::Integer(since)] = &row[..] else { bail!(UNKNOWN_FORMAT) };
             let (proposal, version) = (decode(row)?, Version(*since as i64));
-            let id = proposal.id(self.light_client.network());
+            let id = proposal.id(self.source.network());
             let mut approvals = approvals.remove(&id).unwrap_or_default();
             let status = match *enacted_at {
                 Datum::Time(at) => {
@@ -199,28 +220,29 @@ impl Reader {
         Ok(rows.len())
     }
 
-    fn read_roles(&mut self, keys: &[Datum]) -> Result<()> {
+    async fn read_roles(&mut self, keys: &[Datum]) -> Result<()> {
         let keeps_roles_apart = self.catalogue.rules().keeps_roles_apart;
-        let mut among = |sql, keys| -> Result<_> {
+        let keys_in = |rows: Vec<Vec<Datum>>| -> Result<_> {
             let key_of = |row: Vec<Datum>| match &row[..] {
                 [Datum::Bytes(key)] => Ok(PublicKey(key[..].try_into()?)),
                 _ => bail!(UNKNOWN_FORMAT),
             };
-            self.look_up(sql, keys)?.into_iter().map(key_of).collect()
+            rows.into_iter().map(key_of).collect()
         };
-        let of_members = among("SELECT key FROM troth_keys FOR SYSTEM_TIME ALL WHERE key", keys)?;
+        let sql = "SELECT key FROM troth_keys FOR SYSTEM_TIME ALL WHERE {so_far} AND key";
+        let of_members = keys_in(self.look_up(sql, keys).await?)?;
         let sql = "SELECT DISTINCT key FROM troth_servers FOR SYSTEM_TIME ALL \
-                   WHERE (is_validator OR announced_at IS NOT NULL) AND key";
-        let of_servers = among(sql, if keeps_roles_apart { keys } else { &[] })?;
+                   WHERE {so_far} AND (is_validator OR announced_at IS NOT NULL) AND key";
+        let of_servers = keys_in(self.look_up(sql, if keeps_roles_apart { keys } else { &[] }).await?)?;
         (self.precedents.keys_of_members, self.precedents.keys_of_servers) = (of_members, of_servers);
         Ok(())
     }
 
-    fn approvals(&mut self, ids: &[Datum]) -> Result<BTreeMap<Hash, Vec<Approved>>> {
-        let sql = "SELECT a.proposal, a.member, a.key, a.at, k.key IS NOT NULL FROM troth_approvals a \
-                   LEFT JOIN troth_keys k ON k.key = a.key WHERE a.proposal";
+    async fn approvals(&mut self, ids: &[Datum]) -> Result<BTreeMap<Hash, Vec<Approved>>> {
+        let sql = "SELECT a.proposal, a.member, a.key, a.at, k.key IS NOT NULL FROM troth_approvals {as_of} a \
+                   LEFT JOIN troth_keys {as_of} k ON k.key = a.key WHERE a.proposal";
         let mut approvals = BTreeMap::<_, Vec<_>>::new();
-        for row in self.look_up(sql, ids)? {
+        for row in self.look_up(sql, ids).await? {
             let [Datum::Bytes(id), Datum::Integer(member), Datum::Bytes(key), Datum::Time(at), Datum::Boolean(counts)] =
                 &row[..]
             else {
@@ -235,20 +257,23 @@ impl Reader {
     }
 
     /// `sql` ends with the column that must have one of `values`.
-    fn look_up(&mut self, sql: &str, values: &[Datum]) -> Result<Vec<Vec<Datum>>> {
+    async fn look_up(&mut self, sql: &str, values: &[Datum]) -> Result<Vec<Vec<Datum>>> {
         let mut rows = Vec::new();
         for some in values.chunks(LOOK_UPS_PER_QUERY) {
             let list = Vec::from_iter((1..=some.len()).map(|n| format!("${n}"))).join(", ");
-            rows.extend(self.select(&format!("{sql} IN ({list})"), some)?);
+            rows.extend(self.select(&format!("{sql} IN ({list})"), some).await?);
         }
         Ok(rows)
     }
 
-    fn select(&mut self, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>> {
-        let plan = Plan { as_of: Moment::Height(self.warrant.as_of), ..plan(&self.light_client, sql, parameters)? };
-        let selected = self.runtime.block_on(self.light_client.select(plan))?;
-        self.warrant = selected.warrant;
-        Ok(selected.rows)
+    /// In `sql`, `{as_of}` follows each table. A query of all versions has `{so_far}` among its conditions instead.
+    async fn select(&mut self, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>> {
+        let sql = sql
+            .replace("{as_of}", &format!("FOR SYSTEM_TIME AS OF HEIGHT {}", self.height.0))
+            .replace("{so_far}", &format!("height(_since) <= {}", self.height.0));
+        let answer = self.source.select(&sql, parameters).await?;
+        ensure!(answer.as_of >= self.height, "an answer was older than the one before it; try again");
+        Ok(answer.rows)
     }
 }
 
@@ -273,10 +298,4 @@ impl Status {
 fn decode(row: &[Datum]) -> Result<Proposal> {
     let Some(Datum::Bytes(encoded)) = row.first() else { bail!(UNKNOWN_FORMAT) };
     wire::decode(encoded, row::BYTES_MAX, "proposal").context(UNKNOWN_FORMAT)
-}
-
-fn plan(light_client: &LightClient, sql: &str, parameters: &[Datum]) -> Result<Plan> {
-    let command = troth_sql::parse(sql, parameters, &light_client.catalogue()).context(UNKNOWN_FORMAT)?;
-    let Command::Select(plan) = command else { unreachable!("this module writes only queries") };
-    Ok(plan)
 }

@@ -1,10 +1,8 @@
 //! A proposal in plain words. They are made from its typed changes, so a proposer cannot make them say something else.
 
 use super::fetch::{Entry, Status};
-use crate::{
-    show::{inert, number},
-    sql::describe,
-};
+use crate::schema as describe;
+use troth_client::words::{inert, number};
 use troth_model::{
     Catalogue, Change, Column, ColumnId, EpochChange, Era, Erasability, Erasure, Hash, Index, Proposal, Quota,
     RuleKind, SchemaChange, SchemaEdit, Table, TableId, Type, WitnessList, time,
@@ -16,14 +14,14 @@ pub fn proposal(id: Hash, proposal: &Proposal, catalogue: &Catalogue, later: &[S
     let Proposal { member, title, .. } = proposal;
     let mut text =
         format!("Proposal {id}\nMember {member} proposed it, and calls it: {}\nIts changes are:", inert(title));
-    for (n, one) in (1..).zip(changes(proposal, catalogue, later)) {
+    for (n, one) in (1..).zip(changes(&proposal.changes, catalogue, later)) {
         text += &format!("\n  {n}. {}", one.replace('\n', "\n       "));
     }
     text
 }
 
-pub fn changes(proposal: &Proposal, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
-    proposal.changes.iter().flat_map(|one| change(one, catalogue, later)).collect()
+pub fn changes(changes: &[Change], catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
+    changes.iter().flat_map(|one| change(one, catalogue, later)).collect()
 }
 
 fn change(change: &Change, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {

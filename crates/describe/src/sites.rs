@@ -1,7 +1,7 @@
 //! Warnings about validators that can fail together.
 
-use crate::show::{count, inert};
 use std::collections::BTreeMap;
+use troth_client::words::{count, inert};
 
 /// Returns a warning if the loss of one site halts the chain, or if that cannot be told. `sites` has that of each validator.
 pub fn warning<'a>(sites: impl IntoIterator<Item = Option<&'a str>>) -> Option<String> {

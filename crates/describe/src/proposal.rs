@@ -1,0 +1,8 @@
+//! What a proposal changes, who has approved it, and whether it can still be enacted.
+
+mod fetch;
+mod precedents;
+pub mod words;
+
+pub use fetch::{Answer, Approved, Entry, Reader, Source, Status};
+pub use precedents::{Precedents, new_keys};
