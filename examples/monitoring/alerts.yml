@@ -97,6 +97,14 @@ groups:
         annotations:
           summary: "Member {{ $labels.member }} has used {{ $value | humanizePercentage }} of its quota. See docs/quotas.md."
 
+      # Route this by its label `member`, to whoever approves for that member.
+      - alert: TrothProposalWaiting
+        expr: max by (member) (troth_proposals_waiting) > 0
+        for: 1m
+        labels: { severity: info }
+        annotations:
+          summary: "Proposals that wait for member {{ $labels.member }}: {{ $value }}. Read them with `troth console`."
+
       - alert: TrothCertificateExpiring
         expr: troth_certificate_days_left < 14
         labels: { severity: warning }

@@ -34,6 +34,7 @@ mod statement;
 pub(crate) mod tables;
 mod views;
 mod votes;
+mod waiting;
 mod witnesses;
 pub mod work;
 

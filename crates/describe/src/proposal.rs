@@ -5,4 +5,3 @@ mod precedents;
 pub mod words;
 
 pub use fetch::{Answer, Approved, Entry, Reader, Source, Status};
-pub use precedents::{Precedents, new_keys};

@@ -212,7 +212,7 @@ fn check_room_for_rules(catalogue: &Catalogue, next: &EpochConfig) -> Result<(),
     }
 }
 
-fn proposal_of(row: &[Cell]) -> Result<Proposal, Malformed> {
+pub(super) fn proposal_of(row: &[Cell]) -> Result<Proposal, Malformed> {
     wire::decode(row::cell(row, proposals::ENCODED).bytes().unwrap_or_default(), row::BYTES_MAX, "proposal")
 }
 

@@ -1,6 +1,6 @@
 //! Metrics, health checks, and the exit code of `troth status`.
 
-use crate::{faulty_machine::Fault, harness::*};
+use crate::{faulty_machine::Fault, governance, harness::*};
 use std::{
     collections::BTreeSet,
     fs,
@@ -83,6 +83,18 @@ fn requests_refusals_and_quotas_are_counted() {
     }
     assert_eq!(metric(&site, 0, r#"troth_quota_used_bytes{member="2"}"#), Some(0.0));
     until("a save is timed", || metric(&site, 0, "troth_save_seconds_count") > Some(0.0));
+}
+
+#[test]
+fn a_proposal_waits_for_a_member_until_it_is_approved_enacted_or_outdated() {
+    let site = Site::openhand(1);
+    let waiting = |member| metric(&site, 0, &format!(r#"troth_proposals_waiting{{member="{member}"}}"#)).unwrap();
+    let rivals = ["ALTER TABLE funds ADD COLUMN goal BIGINT", "ALTER MEMBER 3 QUOTA 9 MB PLUS 1 MB PER DAY"];
+    let [id, _] = rivals.map(|changes| governance::propose(&site, changes));
+    site.sql(&governance::relay(&site, &id, 2)).expect("committed");
+    assert_eq!([1, 2].map(waiting), [1.0, 2.0]);
+    governance::pass(&site, &rivals.join(";"));
+    assert_eq!([1, 2, 39].map(waiting), [0.0; 3]);
 }
 
 #[test]

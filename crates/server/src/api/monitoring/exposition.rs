@@ -44,6 +44,9 @@ impl Subject {
                 out.cache(&newest.state);
                 // Damage is dealt with when execution or a query meets it.
                 let _ = out.quotas(&newest.state, newest.header.time);
+                if let Ok(waiting) = newest.state.waiting_proposals(newest.header.time) {
+                    out.gauges("troth_proposals_waiting", "Open proposals that lack its approval", "member", waiting);
+                }
             }
             status.ready
         });
