@@ -10,6 +10,7 @@ use std::{
     process::ExitCode,
 };
 use troth_model::{Consent, PublicKey, SecretKey};
+use troth_terminal::passphrase;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,7 +21,19 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Make a secret key in a new file that only you can read, and print its public key
-    New { file: PathBuf },
+    New {
+        file: PathBuf,
+        // With this, a copy of the file is of no use without the passphrase. It is off because every command that signs
+        // then needs the passphrase and about a second, and a server cannot use such a file. Turn it on for a member's
+        // own key. See journal/2027-01-10-console.md.
+        /// Protect the file with a passphrase, which is typed or is the first line of the file in TROTH_PASSPHRASE_FILE
+        #[arg(long)]
+        encrypt: bool,
+    },
+    /// Copy a key into a new file that a new passphrase protects
+    Encrypt { file: PathBuf, new_file: PathBuf },
+    /// Copy a key into a new file that has no passphrase
+    Decrypt { file: PathBuf, new_file: PathBuf },
     /// Print the public key of a key file
     Show { file: PathBuf },
     /// Print the proof that a member needs in order to grant this key. It serves no other member or network
@@ -51,9 +64,20 @@ enum Action {
 pub fn run(Args { action }: Args) -> Result<ExitCode> {
     let line = match action {
         Action::Show { file } => files::key(&file)?.public().to_string(),
-        Action::New { file } => {
+        Action::Encrypt { file, new_file } => {
+            let key = files::key(&file)?;
+            save(&new_file, &key, true)?;
+            show::note(&format!("Delete {} once you have tried the new file and have a copy of it.", file.display()));
+            key.public().to_string()
+        }
+        Action::Decrypt { file, new_file } => {
+            let key = files::key(&file)?;
+            save(&new_file, &key, false)?;
+            key.public().to_string()
+        }
+        Action::New { file, encrypt } => {
             let key = SecretKey::from_seed(rand::random());
-            create(&file, &key).with_context(|| format!("cannot make {}; name a new file", file.display()))?;
+            save(&file, &key, encrypt)?;
             show::note(&format!(
                 "Keep the file secret. If the key is for staff, run: troth key prove {} --network FILE --member N",
                 file.display()
@@ -86,10 +110,16 @@ fn public_key(text: &str) -> Result<PublicKey> {
     troth_sql::hex_bytes(text).map(PublicKey).context("a public key has 64 hex digits")
 }
 
+fn save(path: &Path, key: &SecretKey, encrypt: bool) -> Result<()> {
+    let plain = format!("{}\n", key.to_hex());
+    let text = if encrypt { passphrase::encrypt(&plain)? } else { plain };
+    create(path, &text).with_context(|| format!("cannot make {}; name a new file", path.display()))
+}
+
 /// It never replaces a file, which might hold the only copy of another key.
-fn create(path: &Path, key: &SecretKey) -> io::Result<()> {
+fn create(path: &Path, text: &str) -> io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    writeln!(file, "{}", key.to_hex())?;
+    file.write_all(text.as_bytes())?;
     file.sync_all()?;
     File::open(path.canonicalize()?.parent().unwrap_or(path))?.sync_all()
 }

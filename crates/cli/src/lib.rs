@@ -2,6 +2,7 @@
 
 mod backup;
 pub mod cluster;
+pub mod console;
 mod disk;
 mod dump;
 mod header;
@@ -44,6 +45,8 @@ enum Command {
     Demo,
     /// Ask and write in SQL, believing only what is proven
     Sql(sql::Args),
+    /// Serve a web page in which to explore any ledger, approve proposals and manage keys
+    Console(console::Args),
     /// Print each proven change to a query's rows
     Watch(watch::Args),
     /// Write the ledger's proven rows as SQL that PostgreSQL loads
@@ -105,6 +108,7 @@ pub fn main() -> ExitCode {
             lab::launch()
         }
         Command::Sql(args) => sql::run(args),
+        Command::Console(args) => console::run(args),
         Command::Watch(args) => watch::run(args),
         Command::Dump(args) => dump::run(args),
         Command::Replicate(args) => replicate::run(args),

@@ -1,5 +1,6 @@
 //! The small files that commands are given.
 
+use crate::passphrase;
 use anyhow::{Context, Result, ensure};
 use std::{
     fs::File,
@@ -16,8 +17,11 @@ pub fn network(path: &Path) -> Result<Network> {
     serde_json::from_str(&text(path)?).with_context(hint)
 }
 
+/// If the file is encrypted, this asks for its passphrase.
 pub fn key(path: &Path) -> Result<SecretKey> {
-    SecretKey::from_hex(&text(path)?).with_context(|| format!("{} is not a key file", path.display()))
+    let text = text(path)?;
+    let plain = if passphrase::is_encrypted(&text) { passphrase::decrypt(path, &text)? } else { text };
+    SecretKey::from_hex(&plain).with_context(|| format!("{} is not a key file", path.display()))
 }
 
 pub fn text(path: &Path) -> Result<String> {

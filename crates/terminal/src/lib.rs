@@ -3,6 +3,7 @@
 pub mod connect;
 pub mod files;
 mod interrupt;
+pub mod passphrase;
 pub mod show;
 
 pub use interrupt::Interrupt;

@@ -81,6 +81,11 @@ impl Core {
         Ok(self.light_client.recall().await?)
     }
 
+    /// The one that was last proven, encoded.
+    pub fn catalogue(&self) -> Vec<u8> {
+        self.light_client.catalogue().bytes().into()
+    }
+
     #[wasm_bindgen(js_name = hasTable)]
     pub fn has_table(&self, name: &str) -> bool {
         self.light_client.catalogue().find(name).is_some()

@@ -11,7 +11,6 @@ import { href, type Route, route } from "./route";
 import { isPending, isRefused } from "./staff/outbox";
 import { kept } from "./staff/store";
 import { hasFailedToStart, invitationIn, trusted } from "./trust";
-import { Authorise } from "./views/authorise";
 import { Charities, Charity, Funds } from "./views/browse";
 import { FundView } from "./views/fund";
 import { Gifts } from "./views/gifts";
@@ -82,7 +81,7 @@ function pick({ path, query }: Route) {
   // Both go into a command that the charity runs, so they may be nothing but hex digits.
   const proof = query.get("proof") ?? "";
   if (name === "authorise" && /^[0-9a-f]{64}$/.test(argument) && /^[0-9a-f]{128}$/.test(proof)) {
-    return <Authorise publicKey={argument} proof={proof} charity={parseNumber(query.get("charity") ?? "")} />;
+    return <LazyStaffView request={{ publicKey: argument, proof, charity: parseNumber(query.get("charity") ?? "") }} />;
   }
   if (id !== undefined) {
     if (name === "charity") return <Charity charity={id} />;

@@ -4,6 +4,7 @@ import { firstAnswer } from "./checked";
 import { findDemo } from "./demo";
 import { ignoreDoubleTaps } from "./double-tap";
 import { startFollowing } from "./following";
+import { allowOwnWorkers } from "./own-workers";
 import { route } from "./route";
 import { startSending } from "./staff/outbox";
 import { invitationIn, refresh, start, trusted } from "./trust";
@@ -37,13 +38,4 @@ async function main() {
 
 async function installWorker() {
   await navigator.serviceWorker.register("worker.js");
-}
-
-/** The page's policy lets no plain string name a script. This admits the service worker, and the verifier's worker. */
-function allowOwnWorkers() {
-  type Rules = { createScriptURL(url: string): string | null };
-  const { trustedTypes } = window as { trustedTypes?: { createPolicy(name: string, rules: Rules): unknown } };
-  const folder = new URL(".", location.href).href;
-  const isOwn = (url: string) => url.startsWith(folder) && /^assets\/worker-[\w-]+\.js$/.test(url.slice(folder.length));
-  trustedTypes?.createPolicy("default", { createScriptURL: (url) => (url === "worker.js" || isOwn(url) ? url : null) });
 }

@@ -2,6 +2,7 @@
 
 import { type Sql, TrothError, type Value } from "troth";
 import { csvCell, csvLine } from "./csv";
+import { download } from "./download";
 import { note, witness } from "./lies";
 import { trusted } from "./trust";
 
@@ -98,10 +99,4 @@ export async function saveProof(
   const proofs = answers.map(({ proof = "" }) => proof);
   download(`${name}-block-${present.warrant.asOf}.proof`, new Blob(proofs, { type: "application/octet-stream" }));
   return { rows: answers.reduce((all, { rows }) => all + rows.length, 0), remark: remarks.join(" ") };
-}
-
-export function download(name: string, contents: Blob) {
-  const href = URL.createObjectURL(contents);
-  Object.assign(document.createElement("a"), { href, download: name }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

@@ -13,7 +13,7 @@ export const monthName = (month: number) => MONTHS[((month % 12) + 12) % 12] ?? 
 export const monthAndYear = (month: number) => `${monthName(month)} ${Math.floor(month / 12)}`;
 
 /** `2026-03-14T09:30:00Z`. A writer may choose a time that no Date can hold. */
-export const iso = (date: Date) => (Number.isNaN(+date) ? "" : date.toISOString().replace(".000", ""));
+export const iso = (date: Date) => (Number.isNaN(+date) ? "" : date.toISOString().replace(".000Z", "Z"));
 export const day = (date: Date) => (iso(date) ? `${date.getUTCDate()} ${monthAndYear(monthOf(date))}` : "No real date");
 /** To the second, so that a query `AS OF` the time of a write holds that write. */
 export const moment = (date: Date) => `${day(date)}, ${/T(\d\d:\d\d:\d\d)/.exec(iso(date))?.[1] ?? "?"} UTC`;

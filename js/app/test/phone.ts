@@ -5,7 +5,6 @@ import { join } from "node:path";
 import { test as base, expect, type Page } from "@playwright/test";
 import axe from "axe-core";
 import { runSql } from "./cluster";
-import { DIST } from "./host";
 
 export const site = process.env.WORLD_SITE ?? "";
 export const file = (path: string) => join(process.env.WORLD_DIR ?? "", path);
@@ -56,7 +55,7 @@ export async function look(page: Page, name: string) {
   await page.evaluate(axe.source);
   for (const colorScheme of ["dark", "light"] as const) {
     await page.emulateMedia({ colorScheme });
-    await page.screenshot({ path: join(DIST, `../test-results/screens/${name}-${colorScheme}.png`) });
+    await page.screenshot({ path: join(base.info().project.outputDir, `screens/${name}-${colorScheme}.png`) });
     const { violations } = await page.evaluate(() =>
       (window as unknown as { axe: typeof axe }).axe.run({ preload: false }),
     );

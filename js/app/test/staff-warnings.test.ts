@@ -1,8 +1,9 @@
 // Staff are told when an entry is not what they think: refused, oddly dated, or changed since.
 
+import { readFileSync } from "node:fs";
 import { expect } from "@playwright/test";
 import { enrol, record, recorded, review, slip } from "./desk";
-import { expectChecked, installed, look, press, site, sql, test } from "./phone";
+import { expectChecked, installed, look, press, saved, site, sql, test } from "./phone";
 
 for (const cause of ["an empty fund", "a revoked key"]) {
   test(`an entry refused for ${cause} is announced on every page until it is dismissed`, async ({ page, context }) => {
@@ -126,4 +127,24 @@ test("a key and an outbox as version 0.1.0 stored them open offline, and are sen
   await context.setOffline(false);
   await expect(page.locator(".slips .tag")).toHaveText(["Saved", "Saved"]);
   expect(await recorded(9)).toEqual(["payment,5,Kept", "payment,100,New"]);
+});
+
+test("a browser that deletes the phone's storage loses no entry in silence", async ({ page, context }) => {
+  const key = await enrol(page, 37);
+  await context.route("**/v1/submit*", (route) => route.abort());
+  await record(page, "payment", "12.50", "=Unsent");
+  await expect(page.getByText("Only this phone has 1 entry")).toBeVisible();
+  await expect(page.getByText("This browser may delete the key")).toBeVisible();
+  expect(readFileSync(await saved(page, "Download a copy"), "utf8")).toContain(",payment,12.50,37,0,'=Unsent,");
+
+  const [url, session] = [page.url(), await context.newCDPSession(page)];
+  await page.goto("about:blank");
+  await session.send("Storage.clearDataForOrigin", { origin: site, storageTypes: "indexeddb" });
+  await page.goto(url);
+  await expect(page.getByRole("alert")).toContainText(new RegExp(`deleted.*${key.slice(0, 8)}.*12\\.50.*=Unsent`));
+  await look(page, "staff-evicted");
+  await press(page, "I have dealt with this");
+  await page.reload();
+  await expect(page.getByRole("button", { name: "Make a key" })).toBeVisible();
+  await expect(page.getByRole("alert")).toHaveCount(0);
 });

@@ -208,6 +208,10 @@ export class LocalEngine {
     return this.#core.identify(signed);
   }
 
+  async catalogue(): Promise<Uint8Array> {
+    return this.#core.catalogue();
+  }
+
   async hasTable(name: string): Promise<boolean> {
     return this.#core.hasTable(name);
   }

@@ -1,6 +1,6 @@
 //! The roles of keys, and what one key can take of a quota.
 
-use crate::harness::Site;
+use crate::harness::{Output, Site, payment};
 use troth_model::SecretKey;
 
 /// Makes `ana.key`, and returns its public key and a statement by which charity 1 grants it.
@@ -47,4 +47,23 @@ fn one_proposal_takes_no_more_of_a_quota_than_the_guide_allows_a_transaction() {
     site.sql(&format!("PROPOSE 'Servers' AS $$ {} $$", Vec::from_iter(servers).join("; "))).expect("committed");
     let used = site.rows("SELECT used_bytes FROM troth_quotas WHERE member = 1")[0][0].as_u64().unwrap();
     assert!(used <= 41_000_000, "it took {used} bytes");
+}
+
+#[test]
+fn an_encrypted_key_file_signs_only_with_its_passphrase() {
+    let site = Site::openhand(1);
+    let run = |passphrase: &str, args: &[&str]| {
+        site.write("passphrase", passphrase);
+        Output::of(site.troth(args).env("TROTH_PASSPHRASE_FILE", site.path("passphrase")))
+    };
+    let encrypt = ["key", "encrypt", "net/keys/charity-1.key", "safe.key"];
+    run("too short", &encrypt).expect_complaint(&["at least 12 characters"]);
+    assert_eq!(run("five random words here\n", &encrypt).stdout.trim(), site.key().public().to_string());
+    run("five other words here", &encrypt).expect_complaint(&["name a new file"]);
+    assert!(!site.read("safe.key").contains(&site.key().to_hex()));
+
+    let payment = payment(1, 1, 7, 100);
+    let write = Site::sql_args(&["--key", "safe.key", "-c", &payment]);
+    run("five other words here", &write).expect_complaint(&["not the passphrase of safe.key"]);
+    run("five random words here", &write).expect("committed");
 }

@@ -16,10 +16,12 @@ const PATHS = {
 };
 
 /** Always beside words, or inside a button that has a label. */
-export function Icon({ name }: { name: keyof typeof PATHS }) {
+export const Icon = ({ name }: { name: keyof typeof PATHS }) => <Glyph path={PATHS[name]} />;
+
+export function Glyph({ path }: { path: string }) {
   return (
     <svg class="icon" viewBox="0 0 24 24" aria-hidden="true">
-      <path d={PATHS[name]} />
+      <path d={path} />
     </svg>
   );
 }

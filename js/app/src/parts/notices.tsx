@@ -1,8 +1,8 @@
 import { useCell } from "../cell";
+import { download } from "../download";
 import { followed } from "../following";
 import { fork, lies } from "../lies";
 import { href, parseRoute, route } from "../route";
-import { download } from "../save";
 import { isRefused } from "../staff/outbox";
 import { kept } from "../staff/store";
 import { moved, successor, trusted } from "../trust";

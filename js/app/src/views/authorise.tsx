@@ -6,10 +6,12 @@ import { Field } from "../parts/form";
 import { Page } from "../parts/page";
 import { Copy } from "../parts/share";
 import { Stamp } from "../parts/stamp";
+import { route } from "../route";
 import { expiredAt, keyScopeOf, limitsInWords } from "../staff/key-scope";
+import { link } from "../trust";
 import { moment, spaced } from "../words";
 
-/** What a charity sees when it opens a staff phone's link. The charity's own key never comes near a browser. */
+/** What a charity sees when it opens a staff phone's link. The charity's own key never enters this app. */
 export function Authorise({ publicKey, proof, charity }: { publicKey: string; proof: string; charity?: bigint }) {
   const checked = useChecked(async (ask) => {
     const grant = await grantOf(ask, publicKey);
@@ -57,6 +59,9 @@ export function Authorise({ publicKey, proof, charity }: { publicKey: string; pr
       </Stamp>
       {!grant && (
         <div class="stack">
+          <p>In your network's console, choose Staff and then Authorise a phone, and paste this page's link.</p>
+          <Copy label="Copy this page's link" text={link(route.value)} />
+          <h2>Or use a terminal</h2>
           <p>
             Compare the key with the one on your colleague's screen. It will be able to write all of your charity's
             rows.
@@ -72,6 +77,7 @@ export function Authorise({ publicKey, proof, charity }: { publicKey: string; pr
       {own?.staff && !own.revoked && (
         <div class="stack">
           <h2>If the phone is lost</h2>
+          <p>Revoke its key under Staff in your network's console, or in a terminal.</p>
           <Command text={`REVOKE KEY '${publicKey}';`} />
         </div>
       )}

@@ -1,20 +1,25 @@
 // Most visitors are donors, so the staff's screens are not part of the first download. The service worker keeps them too.
 
-import type { ComponentType } from "preact";
+import type { ComponentProps } from "preact";
 import { useEffect } from "preact/hooks";
 import { Cell, useCell } from "../cell";
 import { Page } from "../parts/page";
 
-const loaded = new Cell<ComponentType | undefined>(undefined);
+type Views = typeof import("./staff");
+
+/** It is `null` if they could not be fetched. */
+const loaded = new Cell<Views | null | undefined>(undefined);
 
 export async function loadStaffView() {
-  loaded.set(await import("./staff").then(({ StaffView }) => StaffView).catch(() => Unavailable));
+  loaded.set(await import("./staff").catch(() => null));
 }
 
-export function LazyStaffView() {
-  const View = useCell(loaded);
+/** With a `request`, it is what a charity sees when it opens a staff phone's link. */
+export function LazyStaffView({ request }: { request?: ComponentProps<Views["Authorise"]> }) {
+  const views = useCell(loaded);
   useEffect(() => void loadStaffView(), []);
-  return <Page title="Staff">{View && <View />}</Page>;
+  if (views && request) return <views.Authorise {...request} />;
+  return <Page title="Staff">{views ? <views.StaffView /> : views === null && <Unavailable />}</Page>;
 }
 
 /** A browser remembers a failed import until the page is loaded again. */

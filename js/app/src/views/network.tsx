@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { useCell } from "../cell";
+import { download } from "../download";
 import { draftOf } from "../draft";
 import { Field, Form, useAction } from "../parts/form";
 import { Icon } from "../parts/icon";
@@ -9,7 +10,6 @@ import { Shareable } from "../parts/share";
 import { Sheet } from "../parts/sheet";
 import { readQr } from "../qr";
 import { href, parseRoute } from "../route";
-import { download } from "../save";
 import { isPending } from "../staff/outbox";
 import { read } from "../staff/store";
 import {

@@ -8,6 +8,7 @@ import { balanceOfFund, entriesNumbered, fundsOf, grantOf, isCharity, totalsByFu
 import { estimatedTime } from "../ledger-time";
 import { parseNumber } from "../money";
 import { charityNames, choicesOf } from "../names";
+import { AtRisk, Loss } from "../parts/at-risk";
 import { Field, Form, useAction } from "../parts/form";
 import { Recorder } from "../parts/recorder";
 import { Shareable } from "../parts/share";
@@ -22,12 +23,15 @@ import { changeStaff, kept, read, type Staff } from "../staff/store";
 import { trusted } from "../trust";
 import { moment, spaced } from "../words";
 
+export { Authorise } from "./authorise";
+
 export function StaffView() {
   const [now, { run, problem }] = [useCell(kept), useAction()];
   useEffect(() => void run(read), []);
   return (
     <>
       {problem}
+      <Loss />
       {now?.staff && <Desk key={now.staff.key.publicKey} staff={now.staff} />}
       {now && !now.staff && (
         <div class="stack">
@@ -36,6 +40,10 @@ export function StaffView() {
             It makes a key that never leaves it. Your charity then authorises that key, and can revoke it.
           </p>
           <NewKey label="Make a key on this phone" />
+          <p class="quiet small">
+            If this phone had a key before, the browser has deleted it, along with any unsent entries. Check that your
+            last ones are in their funds.
+          </p>
         </div>
       )}
     </>
@@ -52,7 +60,6 @@ function NewKey({ label, old }: { label: string; old?: Staff }) {
     const staff = { network, key, charity, proof: await provePossession(key, network, charity), funds: [] };
     // Another tab may have made a key meanwhile, which nobody has asked to replace.
     await changeStaff((stored) => (stored?.key.publicKey === old?.key.publicKey ? staff : undefined));
-    navigator.storage?.persist?.();
   }
   return (
     <Form class="stack" draft={draftOf("key")} onSubmit={make}>
@@ -167,6 +174,7 @@ function Desk({ staff }: { staff: Staff }) {
         reversals={reversals}
         balances={balances}
       />
+      <AtRisk />
       {standing === "granted" && (
         <details class="card">
           <summary>This phone's key</summary>

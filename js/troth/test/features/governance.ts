@@ -2,6 +2,8 @@
 
 import { setTimeout } from "node:timers/promises";
 import { type Phone, type Sql, sql } from "troth";
+import { readProposal } from "troth/governance";
+import { expect } from "vitest";
 import { troth } from "../../../testing/troth.js";
 import { keyOf, newHome } from "./clients.js";
 import { PATIENCE_MS } from "./cluster.js";
@@ -24,6 +26,9 @@ export async function pass(net: string, phone: Phone, changes: string): Promise<
   if (proposed.status !== "committed") return proposed.reason;
   const id = proposed.proposal ?? "";
   await Promise.all(Array.from({ length: QUORUM }, (_, member) => write(member, sql`APPROVE ${id}`)));
+  // The console reads it in this way.
+  const { proposal, needed } = await readProposal(phone, id);
+  expect([proposal.approvals.length, needed, proposal.changes.length > 0]).toEqual([QUORUM, QUORUM, true]);
   for (const due = Date.now() + PATIENCE_MS; ; await setTimeout(200)) {
     const enacted = await write(0, sql`ENACT ${id}`);
     if (enacted.status === "committed") return undefined;

@@ -29,6 +29,10 @@ pub fn give(binary: &Path, sandbox: &Sandbox, story: &Story, liar_url: &str, lin
     );
     voice::caption("Look around in the shell, where \\d lists the tables");
     voice::code("troth sql");
+    match link.and_then(|link| link.console_url.as_ref()) {
+        Some(url) => voice::heading(&format!("Explore and govern in the console, with a key from $D/keys: {url}")),
+        None => voice::heading("To explore and govern in a browser, run troth console"),
+    }
     match link {
         Some(link) => show_app(link),
         None => voice::heading("There is a phone app too: build it with scripts/build-app, and add --app js/app/dist"),
@@ -38,7 +42,7 @@ pub fn give(binary: &Path, sandbox: &Sandbox, story: &Story, liar_url: &str, lin
 
 /// There is no QR code, since a phone cannot reach loopback. Nor would the machine's own address do: a browser gives
 /// an app its keys and its offline files only over HTTPS, or on loopback.
-fn show_app(Link { url, ports }: &Link) {
+fn show_app(Link { url, ports, .. }: &Link) {
     voice::heading("Open the phone app, where you can make a server lie");
     voice::code(url);
     voice::caption("Only this machine can reach it. To open that link on an Android phone, plug it in and run");

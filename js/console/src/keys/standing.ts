@@ -1,0 +1,48 @@
+// Whose the chosen key is, and which proposals wait for that member.
+
+import { createContext } from "preact";
+import { useContext } from "preact/hooks";
+import { sql } from "troth";
+import { listProposals, type ProposalSummary } from "troth/governance";
+import { client } from "../network";
+import { useCell } from "../shared";
+import { useVerified, type Verified } from "../verified";
+import { keyring } from "./keyring";
+
+export interface Standing {
+  /** It is missing if no member has the key. */
+  member?: bigint;
+  /** The name under which the key was granted, unless it is the member's own. */
+  staff?: string | null;
+  waiting: number;
+}
+
+export const StandingContext = createContext<Verified<Standing> | undefined>(undefined);
+export const useStanding = () => useContext(StandingContext)?.value;
+
+export function useVerifiedStanding(): Verified<Standing> {
+  const { chosen } = useCell(keyring);
+  return useVerified<Standing>(
+    async ({ query, cite, signal }) => {
+      if (!chosen) return { waiting: 0 };
+      const { rows } = await query<Standing>(
+        () => sql`SELECT member, staff FROM troth_keys WHERE key = ${`\\x${chosen}`}`,
+      );
+      const [found] = rows;
+      if (!found || !(await client.hasTable("troth_proposals"))) return { ...found, waiting: 0 };
+      const { proposals, warrants } = await listProposals(client, { signal });
+      cite(...warrants);
+      return { ...found, waiting: proposals.filter((one) => waitsFor(one, found.member)).length };
+    },
+    chosen ?? "",
+    10_000,
+  );
+}
+
+export function hasApproved({ approvals }: ProposalSummary, member: bigint | number | undefined): boolean {
+  return approvals.some((one) => one.counts && one.member === Number(member));
+}
+
+export function waitsFor(proposal: ProposalSummary, member: bigint | undefined): boolean {
+  return member !== undefined && proposal.state === "open" && !hasApproved(proposal, member);
+}

@@ -1,0 +1,43 @@
+// Sending a write. The client keeps it until its outcome is proven, so one that ends as unknown is never just dropped.
+
+import type { Key, Outcome, Signed, Sql } from "troth";
+import { client, noteFailures } from "./network";
+import { Cell } from "./shared";
+import { askAgain } from "./verified";
+
+/** The writes that were sent from this browser, and whose outcome is not known. */
+export const unsettled = new Cell<Signed[]>([]);
+
+let writesUnderWay = 0;
+addEventListener("beforeunload", (event) => writesUnderWay > 0 && event.preventDefault());
+
+export function findUnsettled() {
+  // A storage that cannot be read fails every query too, with its reason.
+  client.outstanding().then(
+    (found) => unsettled.set(found),
+    () => {},
+  );
+}
+
+/** It throws unless the write is proven to have committed. */
+export const write = (key: Key, statement: Sql) => committed(() => client.write(key, statement));
+export const settle = (signed: Signed) => committed(() => client.submit(signed));
+
+async function committed(send: () => Promise<Outcome>) {
+  writesUnderWay++;
+  try {
+    const outcome = await send();
+    noteFailures(outcome.status === "unknown" ? outcome.error : outcome.warrant);
+    if (outcome.status === "committed") return outcome;
+    if (outcome.status === "expired") throw new Error("no block took it in time, so nothing has changed. Try again");
+    if (outcome.status !== "unknown") throw new Error(`the ledger refused it: ${outcome.reason}`);
+    throw new Error(`it is not known whether this took effect, so do not repeat it yet: ${outcome.error.message}`);
+  } catch (error) {
+    noteFailures(error);
+    throw error;
+  } finally {
+    writesUnderWay--;
+    findUnsettled();
+    askAgain();
+  }
+}
