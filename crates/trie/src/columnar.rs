@@ -14,6 +14,7 @@
 //! A packed image stands alone, and unpacks to exactly the image that it was made from, so patches stay valid. [`pack`]
 //! checks that before anything relies on it. An image that columns would not give back takes the second form.
 
+mod assembly;
 mod bits;
 mod columns;
 mod integers;
@@ -27,12 +28,14 @@ use crate::{
     seals::{Gaps, SealBatch},
     segment::{ImageBytes, LoadedImage, TailBytes},
 };
+use assembly::Assembly;
 use bits::{BitReader, BitWriter, PADDING_BYTES};
-use columns::{COLUMNS_MAX, FORK_FIELD, Fields, GroupRows, Kind, LEADING_FIELDS};
+use columns::{COLUMNS_MAX, FORK_FIELD, Fields, Kind, LEADING_FIELDS};
+use fearless_simd::{Level, Simd, dispatch};
 use integers::{GroupValues, IntegerCode};
 use smallvec::SmallVec;
 use std::{ops::Range, sync::Arc};
-use strings::Strings;
+use strings::{OpenStrings, Strings};
 use troth_model::{
     Malformed,
     seal::HASH_BYTES,
@@ -221,15 +224,20 @@ impl Columnar {
     pub fn decode(&self, groups: &[Group]) -> Result<Decoded, Malformed> {
         let strings = self.strings.iter().map(|strings| strings.open(&self.bytes));
         let strings = strings.collect::<Result<SmallVec<[_; 8]>, _>>()?;
+        dispatch!(Level::new(), simd => self.decode_with(simd, groups, &strings))
+    }
+
+    #[inline(always)]
+    fn decode_with<S: Simd>(&self, simd: S, groups: &[Group], strings: &[OpenStrings]) -> Result<Decoded, Malformed> {
         let mut fields = SmallVec::<[GroupValues; 20]>::from_elem([0; _], 1 + self.codes.len());
-        let mut decoded = Decoded::default();
+        let (fields, mut assembly, mut decoded) = (&mut fields[..], Scratch::<Assembly>::default(), Decoded::default());
         for group in groups {
             let rows = group.rows.len();
             fields[0] = std::array::from_fn(|row| (group.rows.start + row) as i64);
             let mut stream = BitReader::at(&self.bytes, 8 * group.values.start);
             for (field, code) in (1..).zip(&self.codes) {
                 let (earlier, later) = fields.split_at_mut(field);
-                code.decode(&mut stream, earlier, &mut later[0][..rows])?;
+                code.decode(&mut stream, earlier, &mut later[0], rows)?;
             }
             if stream.position.div_ceil(8) != group.values.end {
                 return Err(MALFORMED);
@@ -238,8 +246,8 @@ impl Columnar {
             decoded.forks.push(group.fork);
             decoded.forks.extend(fields[FORK_FIELD][1..rows].iter().map(|&fork| fork as u16));
             decoded.ends.resize(first + rows, 0);
-            let rows = GroupRows { bytes: &mut decoded.bytes, ends: &mut decoded.ends[first..] };
-            rows.assemble(&self.kinds, &fields, &strings, self.image_bytes)?;
+            assembly.prepare(simd, &self.kinds, fields, strings, rows)?;
+            assembly.write(strings, &mut decoded.bytes, &mut decoded.ends[first..], self.image_bytes)?;
         }
         Ok(decoded)
     }

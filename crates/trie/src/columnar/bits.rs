@@ -1,7 +1,9 @@
 //! Streams of numbers of 0 to 64 bits, with the lowest bit first.
 
-/// How many bytes a reader loads at once. Its input ends in so many bytes of padding.
-pub const PADDING_BYTES: usize = 16;
+/// A reader's input ends in so many bytes of padding. A load of eight bytes at any `u8` offset stays within them.
+pub const PADDING_BYTES: usize = 256 + 8;
+/// One such load holds a number of so many bits, wherever in a byte it begins.
+pub const NARROW_BITS_MAX: u8 = 56;
 
 #[derive(Default)]
 pub struct BitWriter {
@@ -58,16 +60,24 @@ impl<'a> BitReader<'a> {
     /// Returns 0 beyond the end, so the caller should check [`Self::position`] once it has read all that it needs.
     #[inline(always)]
     pub fn get(&mut self, width: u8) -> u64 {
-        self.get_masked(width, mask_of(width))
+        let bytes = self.padded.get(self.position / 8..).and_then(<[u8]>::first_chunk);
+        let number = (bytes.map_or(0, |&bytes| u128::from_le_bytes(bytes)) >> (self.position % 8)) as u64;
+        self.position += usize::from(width);
+        number & mask_of(width)
     }
 
-    /// The same, for a caller that has kept the width's mask.
+    /// The same for up to 32 numbers, none of which is wider than [`NARROW_BITS_MAX`]. It checks the bounds only once.
     #[inline(always)]
-    pub fn get_masked(&mut self, width: u8, mask: u64) -> u64 {
-        let start = self.position / 8;
-        let bytes = self.padded.get(start..start + PADDING_BYTES).and_then(|bytes| bytes.try_into().ok());
-        let number = (bytes.map_or(0, u128::from_le_bytes) >> (self.position % 8)) as u64;
-        self.position += usize::from(width);
-        number & mask
+    pub fn get_narrow(&mut self, numbers: &mut [i64], mut next_width: impl FnMut() -> u8) {
+        let window = self.padded.get(self.position / 8..).and_then(<[u8]>::first_chunk);
+        let window: &[u8; PADDING_BYTES] = window.unwrap_or(&[0; _]);
+        let mut bit = self.position % 8;
+        for number in numbers {
+            let width = next_width();
+            let word = window[usize::from((bit / 8) as u8)..].first_chunk().expect("the window has room for a load");
+            *number = (u64::from_le_bytes(*word) >> (bit % 8) & !(u64::MAX << width)) as i64;
+            bit += usize::from(width);
+        }
+        self.position = self.position / 8 * 8 + bit;
     }
 }

@@ -1,38 +1,33 @@
-//! Taking rows apart into fields, and putting them together again.
+//! Taking rows apart into fields. [`super::assembly`] puts them together again.
 //!
 //! Every field has one integer for each row. The first four are the row's number, which is not stored, its fork, and the
 //! two halves of its mask of columns that are not NULL. Each column then adds its own, as its [`Kind`] says. A NULL
 //! repeats the value before it.
 
-use super::{
-    GROUP_ROWS_MAX, MALFORMED,
-    integers::GroupValues,
-    strings::{self, OpenStrings},
-};
-use crate::{Shape, run::Item, varint};
-use std::{iter, ops::Range};
+use super::{MALFORMED, strings};
+use crate::{Shape, run::Item};
+use std::ops::Range;
 use troth_model::{
     Cell, Domain, Malformed, digest,
     row::{self, Cells},
     system::headers,
-    wire,
 };
 
 pub const FORK_FIELD: usize = 1;
-const MASK_FIELD: usize = 2;
+pub const MASK_FIELD: usize = 2;
 pub const LEADING_FIELDS: usize = 4;
 pub const COLUMNS_MAX: usize = u128::BITS as usize;
 
 /// A version has its position in a block below its height.
-const POSITION_BITS: u32 = 16;
+pub const POSITION_BITS: u32 = 16;
 
 /// Where the fields of a [`troth_model::Header`] are. If that layout changes, headers are only stored less compactly.
-const HEADER_BYTES: usize = 194;
-const HEADER_INTEGERS: [Range<usize>; 5] = [32..40, 40..48, 48..56, 56..64, 64..66];
-const HEADER_HASHES: [Range<usize>; 5] = [HEADER_PARENT, 0..32, 98..130, 130..162, 162..194];
+pub const HEADER_BYTES: usize = 194;
+pub const HEADER_INTEGERS: [Range<usize>; 5] = [32..40, 40..48, 48..56, 56..64, 64..66];
+pub const HEADER_HASHES: [Range<usize>; 5] = [HEADER_PARENT, 0..32, 98..130, 130..162, 162..194];
 const HEADER_PARENT: Range<usize> = 66..98;
 /// Stands for the number of a parent that is the hash of the header in the row before.
-const CHAINED: i64 = -1;
+pub const CHAINED: i64 = -1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -53,13 +48,6 @@ pub struct Fields {
     pub values: Vec<Vec<i64>>,
     /// The encoded strings of each field that has them.
     pub strings: Vec<u8>,
-}
-
-/// The rows of one group, one after another.
-pub struct GroupRows<'a> {
-    pub bytes: &'a mut Vec<u8>,
-    /// Where each row ends in `bytes`.
-    pub ends: &'a mut [u32],
 }
 
 impl Kind {
@@ -166,125 +154,4 @@ fn filled(values: impl Iterator<Item = Option<i64>> + Clone) -> Vec<i64> {
         *last = value.unwrap_or(*last);
         Some(*last)
     }))
-}
-
-impl GroupRows<'_> {
-    /// Appends a row for each of `ends`. It fails before it would have over `bytes_max` in all.
-    pub fn assemble(
-        self,
-        kinds: &[Kind],
-        fields: &[GroupValues],
-        strings: &[OpenStrings],
-        bytes_max: usize,
-    ) -> Result<(), Malformed> {
-        let Self { bytes, ends } = self;
-        let room = self::room(kinds, fields, strings, ends.len(), bytes_max.saturating_sub(bytes.len()))?;
-        let mut end = bytes.len();
-        bytes.resize(end + room, 0);
-        let mut header = [0; HEADER_BYTES];
-        for (row, row_end) in ends.iter_mut().enumerate().take(GROUP_ROWS_MAX) {
-            let mut mask = mask_at(fields, row);
-            end = put_mask(bytes, end, mask);
-            let (mut field, mut string) = (LEADING_FIELDS, 0);
-            for &kind in kinds {
-                let is_present = mask & 1 == 1;
-                mask >>= 1;
-                // Integers are by far the most frequent.
-                if kind == Kind::Integer {
-                    if is_present {
-                        end = varint::put(bytes, end, wire::to_zigzag(fields[field][row]));
-                    }
-                    field += 1;
-                    continue;
-                }
-                if is_present {
-                    end = match kind {
-                        Kind::Version => {
-                            let version = fields[field][row] << POSITION_BITS | fields[field + 1][row];
-                            varint::put(bytes, end, wire::to_zigzag(version))
-                        }
-                        Kind::Bytes => put_bytes(bytes, end, strings[string].get(fields[field][row])?),
-                        Kind::Header => {
-                            next_header(&mut header, &fields[field..], &strings[string..], row)?;
-                            put_bytes(bytes, end, &header)
-                        }
-                        Kind::Absent | Kind::Integer => return Err(MALFORMED),
-                    };
-                }
-                field += kind.fields().0;
-                string += kind.fields().1;
-            }
-            *row_end = end as u32;
-        }
-        bytes.truncate(end);
-        Ok(())
-    }
-}
-
-/// Enough bytes for so many rows. It fails if their strings alone exceed `bytes_max`.
-fn room(
-    kinds: &[Kind],
-    fields: &[GroupValues],
-    strings: &[OpenStrings],
-    rows: usize,
-    bytes_max: usize,
-) -> Result<usize, Malformed> {
-    let (mut field, mut string, mut string_bytes) = (LEADING_FIELDS, 0, 0);
-    for (column, &kind) in kinds.iter().enumerate() {
-        for row in (0..rows).take_while(|_| kind.fields().1 > 0).filter(|&row| mask_at(fields, row) >> column & 1 == 1)
-        {
-            string_bytes +=
-                if kind == Kind::Header { HEADER_BYTES } else { strings[string].get(fields[field][row])?.len() };
-        }
-        field += kind.fields().0;
-        string += kind.fields().1;
-    }
-    // A mask takes as much room as two numbers.
-    let numbers = rows * (kinds.len() + 2);
-    if string_bytes <= bytes_max { Ok(string_bytes + numbers * varint::ROOM_BYTES) } else { Err(MALFORMED) }
-}
-
-#[inline(always)]
-fn mask_at(fields: &[GroupValues], row: usize) -> u128 {
-    u128::from(fields[MASK_FIELD][row] as u64) | u128::from(fields[MASK_FIELD + 1][row] as u64) << 64
-}
-
-#[inline(always)]
-fn put_mask(out: &mut [u8], start: usize, mask: u128) -> usize {
-    if let Ok(mask) = u64::try_from(mask) {
-        return varint::put(out, start, mask);
-    }
-    let mut wide = Vec::new();
-    wire::put_wide(&mut wide, mask);
-    out[start..][..wide.len()].copy_from_slice(&wide);
-    start + wide.len()
-}
-
-#[inline(always)]
-fn put_bytes(out: &mut [u8], start: usize, value: &[u8]) -> usize {
-    let start = varint::put(out, start, value.len() as u64);
-    out[start..][..value.len()].copy_from_slice(value);
-    start + value.len()
-}
-
-/// Replaces the header of the row before by this row's. `fields` and `strings` start with those of the column.
-fn next_header(
-    header: &mut [u8; HEADER_BYTES],
-    fields: &[GroupValues],
-    strings: &[OpenStrings],
-    row: usize,
-) -> Result<(), Malformed> {
-    let (integers, numbers) = fields.split_at(HEADER_INTEGERS.len());
-    // The parent comes first, while the header is still the old one.
-    for (span, (numbers, strings)) in iter::zip(HEADER_HASHES, iter::zip(numbers, strings)) {
-        let hash = match numbers[row] {
-            CHAINED => digest(Domain::Header, header).0,
-            number => strings.get(number)?.try_into().map_err(|_| MALFORMED)?,
-        };
-        header[span].copy_from_slice(&hash);
-    }
-    for (span, values) in iter::zip(HEADER_INTEGERS, integers) {
-        header[span.clone()].copy_from_slice(&values[row].to_le_bytes()[..span.len()]);
-    }
-    Ok(())
 }

@@ -14,7 +14,7 @@
 
 use super::{
     GROUP_ROWS_MAX, MALFORMED, ROWS_MAX,
-    bits::{BitReader, BitWriter, mask_of, width_of},
+    bits::{BitReader, BitWriter, NARROW_BITS_MAX, mask_of, width_of},
 };
 use std::{cmp::Reverse, ops::Range};
 use troth_model::{
@@ -287,29 +287,38 @@ impl IntegerCode {
         Ok(Self { predictor, centre, is_signed: flags & 4 != 0, selector_bits, widths })
     }
 
-    /// Reads one group's `values`, of which there is at least one. `earlier` has that group's earlier fields.
-    #[inline]
-    pub fn decode(&self, stream: &mut BitReader, earlier: &[GroupValues], values: &mut [i64]) -> Result<(), Malformed> {
+    /// Reads the `values` of a group's `rows`, of which there is at least one. `earlier` has that group's earlier fields.
+    /// The values after the last row are arbitrary, so that loops can take whole vectors.
+    #[inline(always)]
+    pub fn decode(
+        &self,
+        stream: &mut BitReader,
+        earlier: &[GroupValues],
+        values: &mut GroupValues,
+        rows: usize,
+    ) -> Result<(), Malformed> {
+        let first = match self.predictor {
+            Predictor::Previous { least, width } => Some(least.wrapping_add(stream.get(width) as i64)),
+            _ => None,
+        };
+        self.read_residuals(stream, values, usize::from(first.is_some())..rows);
+        let values = &mut values[..rows];
         match &self.predictor {
-            Predictor::Nothing => self.read_residuals(stream, values),
-            &Predictor::Previous { least, width } => {
-                let mut previous = least.wrapping_add(stream.get(width) as i64);
+            Predictor::Nothing => {}
+            Predictor::Previous { .. } => {
+                let mut previous = first.unwrap_or(0);
                 values[0] = previous;
-                self.read_residuals(stream, &mut values[1..]);
                 for value in &mut values[1..] {
                     previous = previous.wrapping_add(*value);
                     *value = previous;
                 }
             }
             &Predictor::Line { field, slope } => {
-                self.read_residuals(stream, values);
-                values
-                    .iter_mut()
-                    .zip(&earlier[field])
-                    .for_each(|(value, &x)| *value = value.wrapping_add(times(slope, x)));
+                for (value, &x) in values.iter_mut().zip(&earlier[field]) {
+                    *value = value.wrapping_add(times(slope, x));
+                }
             }
             Predictor::Dictionary(distinct) => {
-                self.read_residuals(stream, values);
                 for value in values {
                     *value = *distinct.get(*value as usize).ok_or(MALFORMED)?;
                 }
@@ -319,23 +328,37 @@ impl IntegerCode {
     }
 
     #[inline(always)]
-    fn read_residuals(&self, stream: &mut BitReader, residuals: &mut [i64]) {
-        if (self.selector_bits, self.widths[0]) == (0, 0) {
-            return residuals.fill(self.centre);
+    fn read_residuals(&self, stream: &mut BitReader, residuals: &mut GroupValues, rows: Range<usize>) {
+        let Self { centre, selector_bits, widths, .. } = *self;
+        let widest = widths[0].max(widths[1]).max(widths[2]).max(widths[3]);
+        if (selector_bits, widest) == (0, 0) {
+            *residuals = [centre; _];
+            return;
         }
         // A copy of the reader can stay in registers.
-        let mut rest = *stream;
-        let masks = self.widths.map(mask_of);
-        let selector_mask = mask_of(self.selector_bits) as usize % WIDTHS_MAX;
-        let mut selectors = rest.get(self.selector_bits * residuals.len() as u8);
-        for residual in residuals.iter_mut() {
-            let selector = selectors as usize & selector_mask;
-            selectors >>= self.selector_bits;
-            let distance = rest.get_masked(self.widths[selector], masks[selector]);
-            *residual =
-                self.centre.wrapping_add(if self.is_signed { wire::from_zigzag(distance) } else { distance as i64 });
+        let (mut rest, distances) = (*stream, &mut residuals[rows]);
+        let selector_mask = mask_of(selector_bits) as usize % WIDTHS_MAX;
+        let mut selectors = rest.get(selector_bits * distances.len() as u8);
+        let mut next_width = || {
+            let width = widths[selectors as usize & selector_mask];
+            selectors >>= selector_bits;
+            width
+        };
+        if widest > NARROW_BITS_MAX {
+            for distance in distances {
+                *distance = rest.get(next_width()) as i64;
+            }
+        } else if selector_bits == 0 {
+            rest.get_narrow(distances, || widest);
+        } else {
+            rest.get_narrow(distances, next_width);
         }
         *stream = rest;
+        let sign_bits = u64::from(self.is_signed);
+        for residual in residuals {
+            let distance = *residual as u64;
+            *residual = centre.wrapping_add((distance >> sign_bits ^ (distance & sign_bits).wrapping_neg()) as i64);
+        }
     }
 }
 
@@ -371,9 +394,9 @@ fn every_kind_of_sequence_comes_back_and_a_regular_one_takes_few_bits() {
         for (rows, stream) in groups {
             let bytes = [stream.finish(), vec![0; super::PADDING_BYTES]].concat();
             let earlier = std::array::from_fn(|row| xs.get(rows.start + row).copied().unwrap_or(0));
-            let (mut stream, mut decoded) = (BitReader::at(&bytes, 0), vec![0; rows.len()]);
-            code.decode(&mut stream, &[earlier], &mut decoded).unwrap();
-            assert_eq!(decoded, values[rows], "case {case}");
+            let (mut stream, mut decoded) = (BitReader::at(&bytes, 0), [0; _]);
+            code.decode(&mut stream, &[earlier], &mut decoded, rows.len()).unwrap();
+            assert_eq!(decoded[..rows.len()], values[rows], "case {case}");
             bits += stream.position;
         }
         assert!(bits <= bits_max * ROWS, "case {case} takes {bits} bits");

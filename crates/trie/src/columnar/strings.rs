@@ -11,7 +11,9 @@
 //! No dictionary is shared between images, so a value is gone once its images are.
 
 use super::{IMAGE_BYTES_MAX, MALFORMED, ROWS_MAX, at_most, span_of, zstandard};
-use std::{ops::Range, sync::OnceLock};
+use fearless_simd::{Level, dispatch, prelude::*, u8x64};
+use smallvec::{SmallVec, smallvec};
+use std::{mem, ops::Range, sync::OnceLock};
 use troth_model::{
     Malformed,
     wire::{self, Reader},
@@ -165,11 +167,8 @@ impl Strings {
         };
         let mut values = Vec::with_capacity(self.count);
         if self.is_terminated {
-            let mut start = 0;
-            for end in memchr::memchr_iter(0, bytes).take(self.count) {
-                values.push(start..end as u32);
-                start = end as u32 + 1;
-            }
+            let (ends, mut start) = (zeros_in(bytes, self.count), 0);
+            values.extend(ends.iter().map(|&end| mem::replace(&mut start, end + 1)..end));
         } else {
             let mut reader = Reader(bytes);
             for _ in 0..self.count {
@@ -181,14 +180,67 @@ impl Strings {
     }
 }
 
+/// Where the first `count` zeros are.
+fn zeros_in(bytes: &[u8], count: usize) -> SmallVec<[u32; ROWS_MAX + 64]> {
+    /// So many places are noted for every chunk, whether or not it has as many zeros, since a loop's end is hard to predict.
+    const USUAL_ZEROS: usize = 4;
+    let (chunks, rest) = bytes.as_chunks();
+    let mut last = [1; 64];
+    last[..rest.len()].copy_from_slice(rest);
+    let (mut places, mut found): (SmallVec<_>, _) = (smallvec![0; count + 64], 0);
+    dispatch!(Level::new(), simd => {
+        let places = &mut places[..];
+        for (number, chunk) in chunks.iter().chain([&last]).enumerate() {
+            let mut zeros = u8x64::from_slice(simd, chunk).simd_eq(0).to_bitmask();
+            let (mut place, end) = (found, found + zeros.count_ones() as usize);
+            loop {
+                for place in &mut places[place..place + USUAL_ZEROS] {
+                    *place = 64 * number as u32 + zeros.trailing_zeros();
+                    zeros &= zeros.wrapping_sub(1);
+                }
+                place += USUAL_ZEROS;
+                if zeros == 0 {
+                    break;
+                }
+            }
+            found = end;
+            if found >= count {
+                break;
+            }
+        }
+    });
+    places.truncate(found.min(count));
+    places
+}
+
 impl<'a> OpenStrings<'a> {
+    /// What the values lie in.
     #[inline(always)]
-    pub fn get(self, number: i64) -> Result<&'a [u8], Malformed> {
+    pub fn bytes(self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// Where a value lies in those.
+    #[inline(always)]
+    pub fn span(self, number: i64) -> Result<Range<usize>, Malformed> {
         let number = usize::from(u16::try_from(number).map_err(|_| MALFORMED)?);
         let span = match self.values {
             Some(values) => values.get(number).map(|span| span.start as usize..span.end as usize).ok_or(MALFORMED)?,
             None => number * self.even_length..(number + 1) * self.even_length,
         };
-        self.bytes.get(span).ok_or(MALFORMED)
+        if span.end <= self.bytes.len() { Ok(span) } else { Err(MALFORMED) }
+    }
+
+    pub fn get(self, number: i64) -> Result<&'a [u8], Malformed> {
+        self.span(number).map(|span| &self.bytes[span])
+    }
+}
+
+#[test]
+fn zeros_are_found_however_thickly_they_lie() {
+    for (length, step, count) in [(0, 1, 0), (700, 1, 512), (700, 1, 0), (128, 64, 9), (1000, 7, 100), (1000, 90, 512)] {
+        let bytes = Vec::from_iter((1..=length).map(|place| u8::from(place % step != 0)));
+        let expected = (0..length).filter(|&place| bytes[place as usize] == 0).take(count);
+        assert_eq!(zeros_in(&bytes, count)[..], Vec::from_iter(expected));
     }
 }
