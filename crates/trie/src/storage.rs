@@ -4,7 +4,11 @@
 //! or a base is filed under its segment's place in the trie, so that it replaces the version before it.
 //! The pages of a base that have been opened are part of its entry, so reaching one takes no look-up.
 //! A base is hashed from the stored seals of its pages, so until a page is opened, its rows have only a checksum.
-//! The cache also holds, briefly, the images of the segments that a block is about to change.
+//! The cache also holds, briefly, the images of the segments that a block is about to change, and readers' [memos](memo).
+
+mod memo;
+
+pub use memo::Memo;
 
 use crate::{
     Shape, Store, StoreError,
@@ -41,6 +45,7 @@ pub struct Storage {
     /// The superblock that recovery found, until the first write has made sure of it.
     pub(crate) recovered: Mutex<Option<Recovered>>,
     cache: Cache<(TrieId, Part, Hash), Cached, ByMemory>,
+    recent_subjects: memo::RecentSubjects,
     generation: Mutex<Generation>,
 }
 
@@ -81,6 +86,7 @@ enum Part {
     Links,
     InteriorPage,
     Image,
+    Memo,
 }
 
 #[derive(Clone)]
@@ -99,6 +105,7 @@ enum Cached {
         bytes: ImageBytes,
         _image: Weak<Image>,
     },
+    Memo(Arc<[u8]>),
 }
 
 /// A top, or a base with the place for its pages.
@@ -159,6 +166,7 @@ impl Storage {
             unsaved: Unsaved::default(),
             recovered: None.into(),
             cache,
+            recent_subjects: memo::RecentSubjects::for_cache(budget.cache_bytes),
             generation: Mutex::default(),
         })
     }
@@ -468,6 +476,7 @@ impl<K> Weighter<K, Cached> for ByMemory {
             Cached::Links(links) => links.memory_bytes(),
             Cached::InteriorPage(page) => page.memory_bytes,
             Cached::Image { bytes, .. } => bytes.0.capacity(),
+            Cached::Memo(bytes) => bytes.len(),
         };
         (size_of::<(K, Cached)>() + bytes) as u64
     }

@@ -4,6 +4,7 @@ use super::trie::Trie;
 use troth_model::{
     Malformed, Match, Need, Requirement, Summary,
     proof::{self, ProofWriter},
+    seal,
 };
 use troth_trie::{Node, PackedSummary};
 
@@ -69,8 +70,12 @@ impl<'t> Judge<'t> {
     /// The summary of `node`, which is the one that was last judged or skipped. The trie's summaries must be packed.
     #[inline]
     pub fn packed(&mut self, trie: &Trie, node: Node) -> Result<&PackedSummary, Malformed> {
+        self.packed_of(trie, node.seal())
+    }
+
+    fn packed_of(&mut self, trie: &Trie, seal: &[u8]) -> Result<&PackedSummary, Malformed> {
         if !std::mem::replace(&mut self.is_packed, true) {
-            self.packed.read(trie.layout, trie.walk.summary(node))?;
+            self.packed.read(trie.layout, seal::summary(seal))?;
         }
         Ok(&self.packed)
     }
@@ -92,16 +97,16 @@ impl<'t> Judge<'t> {
         Ok(&self.decoded)
     }
 
-    /// Writes that node as sealed.
+    /// Writes that node, which has this `seal`, as sealed.
     #[inline]
-    pub fn seal(&mut self, trie: &Trie, node: Node, writer: &mut ProofWriter) -> Result<(), Malformed> {
+    pub fn seal(&mut self, trie: &Trie, seal: &[u8], writer: &mut ProofWriter) -> Result<(), Malformed> {
         if trie.is_packed {
-            let summary = self.packed(trie, node)?;
-            writer.write_sealed_by(node.seal(), |neighbour, out| summary.code_for_proof(neighbour, out))
+            let summary = self.packed_of(trie, seal)?;
+            writer.write_sealed_by(seal, |neighbour, out| summary.code_for_proof(neighbour, out))
         } else if self.is_decoded {
-            writer.write_sealed(node.seal(), &self.decoded)
+            writer.write_sealed(seal, &self.decoded)
         } else {
-            writer.write(proof::Node::Sealed(node.seal()))
+            writer.write(proof::Node::Sealed(seal))
         }
     }
 }

@@ -6,8 +6,9 @@ use super::{
     Budget, ProveError,
     frontier::Survey,
     plan::{self, Plan},
-    prune::Pruning,
+    prune::{Pruning, Reuse},
     search,
+    subproof::{Recording, Subproof},
     trie::{Stop, Trie, unless_over_budget},
 };
 use crate::State;
@@ -76,10 +77,7 @@ impl<'a> Piece<'a> {
         let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
         if scan.after.is_empty() || is_limited {
             (self.requirement.end, self.requirement.last) = (None, None);
-            let tries = self.tries(&plan.parts, opened_bytes_max);
-            let whole =
-                self.find_last(&tries, budget).and_then(|survey| self.write(plan, &tries, &survey, budget, out));
-            if let Some(rows) = unless_over_budget(whole)? {
+            if let Some(rows) = unless_over_budget(self.prove_whole(plan, budget, out))? {
                 return Ok(Some(rows));
             }
         }
@@ -95,6 +93,24 @@ impl<'a> Piece<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Writes all that is left of the scan, or nothing.
+    fn prove_whole(&mut self, plan: &Plan, budget: Budget, out: &mut Vec<u8>) -> Result<Gathered, Stop> {
+        let tries = self.tries(&plan.parts, self.opened_bytes_max());
+        let may_reuse = !self.gathers && plan.split.is_none();
+        let subproof = if may_reuse { Subproof::of(self.state, &tries, &self.requirement, budget)? } else { None };
+        if let Some(subproof @ Subproof { top, path, .. }) = &subproof
+            && let Some((last, steps)) = subproof.kept()
+        {
+            self.requirement.last = last;
+            return self.write(plan, &tries, path, Some(Reuse::Replay { top: *top, steps }), budget, out);
+        }
+        let (survey, mut recording) = (self.find_last(&tries, budget)?, Recording::default());
+        let reuse = subproof.as_ref().map(|subproof| Reuse::Record { top: subproof.top, recording: &mut recording });
+        let rows = self.write(plan, &tries, &survey, reuse, budget, out)?;
+        subproof.iter().for_each(|subproof| subproof.keep(&self.requirement.last, &recording));
+        Ok(rows)
     }
 
     fn prove_page(
@@ -115,7 +131,7 @@ impl<'a> Piece<'a> {
         // The search may read far more rows than the piece holds. The piece fits even if it shows them all.
         unless_over_budget(self.find_last(&self.tries(&plan.parts, opened_bytes), limit).map(drop))?;
         let tries = self.tries(&plan.parts, opened_bytes_max);
-        unless_over_budget(self.write(plan, &tries, &Survey::default(), limit, out))
+        unless_over_budget(self.write(plan, &tries, &Survey::default(), None, limit, out))
     }
 
     /// The budget does not bound memory, since a segment of 100 KB may add only two seals to the proof.
@@ -136,6 +152,7 @@ impl<'a> Piece<'a> {
         plan: &Plan,
         tries: &[Trie],
         survey: &Survey,
+        mut reuse: Option<Reuse>,
         budget: Budget,
         out: &mut Vec<u8>,
     ) -> Result<Gathered, Stop> {
@@ -148,8 +165,9 @@ impl<'a> Piece<'a> {
         let mut left = Budget { bytes: start + budget.bytes, ..budget };
         for (n, trie) in tries.iter().enumerate() {
             let (writer, gathered) = (ProofWriter::new(trie.layout, out), self.gathers.then_some(&mut gathered));
-            let pruning = Pruning { trie, requirement: &self.requirement, left: &mut left, gathered, writer };
-            pruning.write(survey, survey.top(n)).inspect_err(|_| out.truncate(start))?;
+            let pruning =
+                Pruning { trie, requirement: &self.requirement, left: &mut left, gathered, writer, recording: None };
+            pruning.write(survey, survey.top(n), reuse.take()).inspect_err(|_| out.truncate(start))?;
             self.state.0.tries.path(trie.position).for_each(|sibling| out.extend_from_slice(&sibling.0));
         }
         self.requirement.scan.rows.iter().for_each(|rows| rows.arrange(&mut gathered));

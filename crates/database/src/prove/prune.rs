@@ -8,6 +8,7 @@ use super::{
     frontier::{Finding, Reached, Survey},
     judge::{Judge, Scope},
     piece::Gathered,
+    subproof::{Recording, Step},
     trie::{Stop, Trie},
 };
 use smallvec::SmallVec;
@@ -15,6 +16,7 @@ use troth_model::{
     Match, Need, Place, Requirement, Summary, Value,
     proof::{self, ProofWriter},
     row,
+    wire::Reader,
 };
 use troth_trie::{Node, Opened, ReadBudget, Stretch};
 
@@ -25,6 +27,14 @@ pub struct Pruning<'a> {
     pub left: &'a mut Budget,
     pub gathered: Option<&'a mut Gathered>,
     pub writer: ProofWriter<'a>,
+    /// It is set only while the subtree that is to be recorded is being written.
+    pub recording: Option<&'a mut Recording>,
+}
+
+/// What to do with one subtree's [part of the proof](super::subproof).
+pub enum Reuse<'a> {
+    Replay { top: Node<'a>, steps: &'a [u8] },
+    Record { top: Node<'a>, recording: &'a mut Recording },
 }
 
 /// A node that is still to be written.
@@ -38,7 +48,12 @@ struct Ahead<'a> {
 
 impl<'a> Pruning<'a> {
     /// `surveyed` is the trie's top in `survey`.
-    pub fn write(mut self, survey: &Survey<'a>, surveyed: Option<&Reached<'a>>) -> Result<(), Stop> {
+    pub fn write(
+        mut self,
+        survey: &Survey<'a>,
+        surveyed: Option<&Reached<'a>>,
+        mut reuse: Option<Reuse<'a>>,
+    ) -> Result<(), Stop> {
         let Self { trie, requirement, .. } = self;
         let Some(top) = trie.top else {
             self.left.nodes = self.left.nodes.checked_sub(1).ok_or(Stop::OverBudget)?;
@@ -47,7 +62,20 @@ impl<'a> Pruning<'a> {
         let known = |&Reached { node, scope, finding, .. }| Ahead { node, scope, finding };
         let (mut ahead, mut judge) = (SmallVec::<[Ahead; 48]>::new(), Judge::default());
         ahead.push(surveyed.map_or(Ahead { node: top, scope: Scope::UNKNOWN, finding: Finding::Nothing }, known));
+        // How many of the nodes ahead come after the subtree that is being recorded.
+        let mut unrecorded = 0;
         while let Some(Ahead { node, mut scope, finding }) = ahead.pop() {
+            if ahead.len() < unrecorded {
+                self.recording = None;
+            }
+            match reuse.take_if(|(Reuse::Replay { top, .. } | Reuse::Record { top, .. })| top.seal() == node.seal()) {
+                Some(Reuse::Replay { steps, .. }) => {
+                    self.replay(steps, &mut judge)?;
+                    continue;
+                }
+                Some(Reuse::Record { recording, .. }) => (self.recording, unrecorded) = (Some(recording), ahead.len()),
+                None => {}
+            }
             let (need, shown) = match finding {
                 // The search opens nothing that lies wholly after the last row.
                 Finding::Opened(left) => {
@@ -76,8 +104,12 @@ impl<'a> Pruning<'a> {
                     if need == Need::Summary && self.gathered.is_some() {
                         self.gather_group(judge.decoded(trie, requirement, node)?);
                     }
-                    self.spend(proof::weight(node.seal()))?;
-                    judge.seal(trie, node, &mut self.writer)?;
+                    let weight = proof::weight(node.seal());
+                    self.spend(weight)?;
+                    judge.seal(trie, node.seal(), &mut self.writer)?;
+                    if let Some(recording) = &mut self.recording {
+                        recording.add(weight, 0, true, node.seal());
+                    }
                 }
                 Need::Everything => self.show_all(node)?,
                 Need::Open => match trie.open(node)? {
@@ -95,6 +127,23 @@ impl<'a> Pruning<'a> {
     }
 
     #[inline(never)]
+    fn replay(&mut self, steps: &[u8], judge: &mut Judge) -> Result<(), Stop> {
+        let mut reader = Reader(steps);
+        while !reader.0.is_empty() {
+            let Step { weight, branches, is_sealed, padded, length } = Step::read(&mut reader)?;
+            self.spend(weight)?;
+            if is_sealed {
+                (0..branches).try_for_each(|_| self.writer.write(proof::Node::Branch))?;
+                judge.skip();
+                judge.seal(self.trie, &padded[..length], &mut self.writer)?;
+            } else {
+                self.writer.write_branches_and_row(branches, padded, length);
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
     fn show_all(&mut self, top: Node<'a>) -> Result<(), Stop> {
         self.trie.visit_stretches(
             top,
@@ -103,6 +152,9 @@ impl<'a> Pruning<'a> {
                 let Some(row) = row else { return self.show(weight, None) };
                 self.spend(weight)?;
                 self.writer.write_branches_and_row(branches, row.padded(), row.bytes().len());
+                if let Some(recording) = &mut self.recording {
+                    recording.add(weight, branches, false, row.bytes());
+                }
                 if self.gathered.is_some() { self.gather_row(row.bytes()) } else { Ok(()) }
             },
         )
@@ -112,6 +164,11 @@ impl<'a> Pruning<'a> {
     #[inline(always)]
     fn show(&mut self, weight: usize, row: Option<&[u8]>) -> Result<(), Stop> {
         self.spend(weight)?;
+        match (&mut self.recording, row) {
+            (None, _) => {}
+            (Some(recording), None) => recording.add_branch(weight),
+            (Some(recording), Some(row)) => recording.add(weight, 0, false, row),
+        }
         let Some(row) = row else { return Ok(self.writer.write(proof::Node::Branch)?) };
         self.writer.write(proof::Node::Row(row))?;
         if self.gathered.is_some() { self.gather_row(row) } else { Ok(()) }

@@ -238,7 +238,8 @@ impl<'a> OpenStrings<'a> {
 
 #[test]
 fn zeros_are_found_however_thickly_they_lie() {
-    for (length, step, count) in [(0, 1, 0), (700, 1, 512), (700, 1, 0), (128, 64, 9), (1000, 7, 100), (1000, 90, 512)] {
+    for (length, step, count) in [(0, 1, 0), (700, 1, 512), (700, 1, 0), (128, 64, 9), (1000, 7, 100), (1000, 90, 512)]
+    {
         let bytes = Vec::from_iter((1..=length).map(|place| u8::from(place % step != 0)));
         let expected = (0..length).filter(|&place| bytes[place as usize] == 0).take(count);
         assert_eq!(zeros_in(&bytes, count)[..], Vec::from_iter(expected));

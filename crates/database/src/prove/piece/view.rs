@@ -74,10 +74,8 @@ impl Piece<'_> {
         let Some(over) = self.requirement.over(table, view, is_narrowed) else { return Ok(None) };
         let plan = Plan { is_narrowed: Some(is_narrowed), ..Plan::whole(self.state.0.schema.shapes[trie].id.index) };
         let mut piece = Piece { requirement: Requirement::new(&over.scan, Condition::TRUE, None), ..*self };
-        let tries = piece.tries(&plan.parts, self.opened_bytes_max());
         let mut proof = Vec::new();
-        let rows =
-            piece.find_last(&tries, budget).and_then(|survey| piece.write(&plan, &tries, &survey, budget, &mut proof));
+        let rows = piece.prove_whole(&plan, budget, &mut proof);
         Ok(unless_over_budget(rows)?.map(|rows| (proof, rows.iter().map(|row| over.linked_row(row)).collect())))
     }
 }
