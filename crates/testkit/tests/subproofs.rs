@@ -10,8 +10,7 @@ use troth_trie::{MemoryStore, ReadBudget};
 const SCHEMA: &str = "
     CREATE TABLE t (id BIGINT PRIMARY KEY, fund BIGINT NOT NULL, amount BIGINT, day BIGINT NOT NULL, memo TEXT NOT NULL);
     CREATE INDEX by_fund ON t (fund, day) INCLUDE (amount);
-    CREATE INDEX by_memo ON t (memo) INCLUDE (amount);
-    CREATE MATERIALIZED VIEW totals AS SELECT fund, memo, count(*), sum(amount) FROM t GROUP BY fund, memo;";
+    CREATE INDEX by_memo ON t (memo) INCLUDE (amount);";
 const ROWS: i64 = 12_000;
 /// The first has half of the rows, the next a quarter, and so on.
 const FUNDS: i64 = 12;
@@ -37,17 +36,16 @@ fn query(chain: &TestChain, sql: &str) -> Query {
     chain.answer(sql, Default::default()).next_query().unwrap().clone()
 }
 
-fn questions(fund: i64) -> [String; 9] {
+fn questions(fund: i64) -> [String; 8] {
     [
         format!("SELECT *, COUNT(*) OVER () FROM t WHERE fund = {fund} AND amount > 500 ORDER BY day DESC LIMIT 40"),
         format!("SELECT * FROM t WHERE fund = {fund} ORDER BY amount LIMIT 5"),
-        format!("SELECT * FROM t WHERE fund = {fund} AND day BETWEEN 100 AND 140"),
-        format!("SELECT COUNT(*), SUM(amount) FROM t WHERE fund = {fund} AND day < 300"),
-        format!("SELECT memo, SUM(amount) FROM t WHERE fund = {fund} GROUP BY memo"),
+        format!("SELECT * FROM t WHERE fund = {fund} AND day BETWEEN 100 AND 140 ORDER BY day LIMIT 500"),
+        format!("SELECT *, SUM(amount) OVER () FROM t WHERE fund = {fund} AND day < 300 ORDER BY day LIMIT 2"),
         format!("SELECT * FROM t WHERE memo = 'memo {fund}' ORDER BY amount DESC LIMIT 10"),
-        format!("SELECT * FROM t WHERE fund = {fund} AND day > 1000"),
-        format!("SELECT * FROM t WHERE id = {}", 1 << fund),
-        format!("SELECT * FROM t FOR SYSTEM_TIME ALL WHERE fund = {fund} AND day = 3"),
+        format!("SELECT * FROM t WHERE fund = {fund} AND day > 1000 LIMIT 1"),
+        format!("SELECT * FROM t WHERE id >= {} ORDER BY id LIMIT 3", 1 << fund),
+        format!("SELECT * FROM t FOR SYSTEM_TIME ALL WHERE fund = {fund} AND day = 3 LIMIT 20"),
     ]
 }
 

@@ -4,11 +4,7 @@
 //! or a base is filed under its segment's place in the trie, so that it replaces the version before it.
 //! The pages of a base that have been opened are part of its entry, so reaching one takes no look-up.
 //! A base is hashed from the stored seals of its pages, so until a page is opened, its rows have only a checksum.
-//! The cache also holds, briefly, the images of the segments that a block is about to change, and readers' [memos](memo).
-
-mod memo;
-
-pub use memo::Memo;
+//! The cache also holds, briefly, the images of the segments that a block is about to change.
 
 use crate::{
     Shape, Store, StoreError,
@@ -17,7 +13,9 @@ use crate::{
     file::{Extent, File, Location, Pointer},
     interior::{OpenPage, Tree},
     journal::Recovered,
-    lock, read_budget,
+    lock,
+    memos::{Memo, Memos},
+    read_budget,
     segment::{Contents, Image, ImageBytes, Loaded, LoadedImage, Segment, Tail},
     unsaved::Unsaved,
 };
@@ -35,6 +33,9 @@ use troth_model::{Hash, Malformed, TrieId, seal, wire};
 /// must hold what a query or a block has read until it has used it.
 const PROVEN_SHARE: f64 = 0.85;
 const USUAL_PART_BYTES: u64 = 8 << 10;
+/// One part in so many of the cache's memory is for memos. Among the parts of segments they would be evicted as soon as
+/// those, which take ten times the room. See `journal/2027-01-10-where-a-querys-time-goes.md`.
+const MEMOS_PARTS: u64 = 8;
 
 pub struct Storage {
     pub(crate) file: File,
@@ -45,7 +46,7 @@ pub struct Storage {
     /// The superblock that recovery found, until the first write has made sure of it.
     pub(crate) recovered: Mutex<Option<Recovered>>,
     cache: Cache<(TrieId, Part, Hash), Cached, ByMemory>,
-    recent_subjects: memo::RecentSubjects,
+    memos: Memos,
     generation: Mutex<Generation>,
 }
 
@@ -86,7 +87,6 @@ enum Part {
     Links,
     InteriorPage,
     Image,
-    Memo,
 }
 
 #[derive(Clone)]
@@ -105,7 +105,6 @@ enum Cached {
         bytes: ImageBytes,
         _image: Weak<Image>,
     },
-    Memo(Arc<[u8]>),
 }
 
 /// A top, or a base with the place for its pages.
@@ -152,9 +151,10 @@ impl MemoryBudget {
 impl Storage {
     /// Treats the store as empty. A [`crate::Recovery`] opens one that is not.
     pub fn new(store: Arc<dyn Store>, budget: MemoryBudget) -> Arc<Self> {
+        let memos_bytes = budget.cache_bytes / MEMOS_PARTS;
         let options = OptionsBuilder::new()
             .estimated_items_capacity((budget.cache_bytes / USUAL_PART_BYTES).max(1) as usize)
-            .weight_capacity(budget.cache_bytes)
+            .weight_capacity(budget.cache_bytes - memos_bytes)
             .hot_allocation(PROVEN_SHARE)
             .build()
             .expect("the options are complete");
@@ -166,7 +166,7 @@ impl Storage {
             unsaved: Unsaved::default(),
             recovered: None.into(),
             cache,
-            recent_subjects: memo::RecentSubjects::for_cache(budget.cache_bytes),
+            memos: Memos::new(memos_bytes),
             generation: Mutex::default(),
         })
     }
@@ -187,11 +187,16 @@ impl Storage {
         self.unsaved.held_bytes() + bytes <= self.budget.unsaved_bytes()
     }
 
+    /// The place for what a reader works out about `subject`. It is `None` unless the subject has been seen lately.
+    pub fn memo(&self, trie: TrieId, subject: &[u8]) -> Option<Memo<'_>> {
+        self.memos.place(trie, subject)
+    }
+
     pub fn cache_stats(&self) -> CacheStats {
         let cache = &self.cache;
         CacheStats {
-            bytes: cache.weight(),
-            capacity_bytes: cache.capacity(),
+            bytes: cache.weight() + self.memos.bytes(),
+            capacity_bytes: self.budget.cache_bytes,
             hits: cache.hits(),
             misses: cache.misses(),
         }
@@ -476,7 +481,6 @@ impl<K> Weighter<K, Cached> for ByMemory {
             Cached::Links(links) => links.memory_bytes(),
             Cached::InteriorPage(page) => page.memory_bytes,
             Cached::Image { bytes, .. } => bytes.0.capacity(),
-            Cached::Memo(bytes) => bytes.len(),
         };
         (size_of::<(K, Cached)>() + bytes) as u64
     }

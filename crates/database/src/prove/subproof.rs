@@ -28,12 +28,12 @@ use troth_trie::{Memo, Node, Opened};
 
 /// A larger scan would take long to encode, and is seldom asked twice.
 const SCAN_SIZE_MAX: usize = 32;
-/// There is room for all of a month's payments from a busy fund.
-const STEPS_BYTES_MAX: usize = 256 << 10;
+/// A longer memo would save less than the many that it evicts.
+const STEPS_BYTES_MAX: usize = 64 << 10;
 /// Only keys that were chosen to be deep make a longer path.
 const PATH_BRANCHES_MAX: usize = 128;
 
-/// The least subtree above the segments that holds all the rows of a scan which has been seen before.
+/// The least subtree above the segments that holds all the rows of a scan that has been seen before.
 pub struct Subproof<'t> {
     memo: Memo<'t>,
     pub top: Node<'t>,
@@ -62,7 +62,7 @@ pub struct Recording {
 }
 
 impl<'t> Subproof<'t> {
-    /// `None` if the scan is new, or if its proof depends on more than the scan and the one trie.
+    /// `None` if the scan is new or has no limit, or if its proof depends on more than the scan and the one trie.
     pub fn of(
         state: &'t State,
         tries: &'t [Trie<'t>],
@@ -71,7 +71,9 @@ impl<'t> Subproof<'t> {
     ) -> Result<Option<Self>, Stop> {
         let [trie @ Trie { top: Some(root), .. }] = tries else { return Ok(None) };
         let Requirement { scan, end: None, last: None, .. } = requirement else { return Ok(None) };
-        if scan.size() > SCAN_SIZE_MAX || *requirement.conditions()[1] != Condition::TRUE {
+        // Without a limit there is no search to save, and writing the nodes again takes about as long as finding them.
+        let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
+        if !is_limited || scan.size() > SCAN_SIZE_MAX || *requirement.conditions()[1] != Condition::TRUE {
             return Ok(None);
         }
         // The catalogue says how rows are read, and a search that fits one budget may not fit another.

@@ -1,0 +1,88 @@
+//! What a reader has worked out about one subtree, kept for the next reader with the same subject.
+//!
+//! A memo is given out only for the very subtree that it was made from, so it is never stale. It is filed under its subject
+//! alone, and so replaces the memo of the version before. Most subjects never come again, and keeping their memos would cost
+//! more than the rest save. So a subject has a memo only once it has been seen before.
+
+use crate::{Node, prefetch};
+use quick_cache::{Weighter, sync::Cache};
+use std::{
+    hash::{BuildHasher, RandomState},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
+use troth_model::{TrieId, wire};
+
+const USUAL_MEMO_BYTES: u64 = 4 << 10;
+/// So many subjects are remembered for each memo that there is room for.
+const MARKS_PER_MEMO: u64 = 32;
+const MEMOS_EXPECTED_MAX: u64 = 64 << 10;
+
+pub struct Memos {
+    secret: RandomState,
+    /// A part of the hash of each recent subject. Each has one slot, which a later subject may take from it.
+    marks: Box<[AtomicU32]>,
+    kept: Cache<Key, Arc<[u8]>, ByLength>,
+}
+
+/// With the subject's hash.
+type Key = (TrieId, u64);
+
+/// The place of one subject's memo.
+pub struct Memo<'a> {
+    memos: &'a Memos,
+    key: Key,
+    /// What a memo for this subject starts with. The seal of its subtree follows.
+    head: Vec<u8>,
+    kept: Option<Arc<[u8]>>,
+}
+
+impl Memos {
+    pub fn new(bytes: u64) -> Self {
+        let expected = (bytes / USUAL_MEMO_BYTES).min(MEMOS_EXPECTED_MAX);
+        let marks = Box::from_iter((0..expected * MARKS_PER_MEMO).map(|_| AtomicU32::new(0)));
+        let kept = Cache::with_weighter(expected.max(1) as usize, bytes - size_of_val(&*marks) as u64, ByLength);
+        Self { secret: RandomState::new(), marks, kept }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.kept.weight()
+    }
+
+    /// Returns `None` unless the subject seems to have been seen before.
+    pub fn place(&self, trie: TrieId, subject: &[u8]) -> Option<Memo<'_>> {
+        let hash = self.secret.hash_one((trie, subject));
+        let (mark, slot) = ((hash >> 32) as u32, &self.marks[(hash as usize).checked_rem(self.marks.len())?]);
+        if slot.load(Relaxed) != mark && slot.swap(mark, Relaxed) != mark {
+            return None;
+        }
+        let (key, mut head) = ((trie, hash), Vec::with_capacity(subject.len() + 4));
+        wire::put_bytes(&mut head, subject);
+        let kept = self.kept.get(&key).inspect(|kept| prefetch::start_of(kept));
+        Some(Memo { memos: self, key, head, kept })
+    }
+}
+
+impl Memo<'_> {
+    /// What was kept for this subject and this subtree.
+    pub fn get(&self, subtree: Node) -> Option<&[u8]> {
+        self.kept.as_ref()?.strip_prefix(&self.head[..])?.strip_prefix(subtree.seal())
+    }
+
+    /// Keeps `parts`, one after the other.
+    pub fn keep(&self, subtree: Node, parts: [&[u8]; 2]) {
+        let bytes = [&self.head, subtree.seal(), parts[0], parts[1]].concat();
+        self.memos.kept.insert(self.key, bytes.into());
+    }
+}
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<Key, Arc<[u8]>> for ByLength {
+    fn weight(&self, _: &Key, memo: &Arc<[u8]>) -> u64 {
+        (size_of::<(Key, Arc<[u8]>)>() + memo.len()) as u64
+    }
+}
