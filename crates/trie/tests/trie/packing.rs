@@ -15,8 +15,8 @@ use std::{
     },
     thread,
 };
-use troth_model::{Cell, Column, Era, Rules, Table, Type, row};
-use troth_trie::{Bulk, DiskStore, Fault, MemoryBudget, MemoryStore, Recovery, Storage, Store, StoreError};
+use troth_model::{Cell, Column, Era, Rules, Table, Type, row, wire};
+use troth_trie::{Bulk, DiskStore, Fault, MemoryBudget, MemoryStore, Recovery, Storage, Store, StoreError, pack_image};
 
 const AMPLE: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: u64::MAX, lent_bytes: 0 };
 
@@ -310,6 +310,20 @@ fn rows_of_any_width_with_any_values_come_back_from_their_columns() {
             }
             world.state.rows[0].insert(shape.key.of(&cells, Era::Live), row::encode(&cells));
         }
+        // Rows that a faulty decoder spoilt would only be stored in the other form, and come back all the same.
+        let rows = Vec::from_iter(world.state.rows[0].values().take(1 + 5 * seed as usize));
+        let (mut run, mut image) = (Vec::new(), Vec::new());
+        for page in rows.chunks(24) {
+            wire::put_varint(&mut run, page.len() as u64);
+            wire::put_bytes(&mut run, &[1; 40]);
+            for row in page {
+                wire::put_varint(&mut run, 0);
+                wire::put_bytes(&mut run, row);
+            }
+        }
+        wire::put_bytes(&mut image, &run);
+        assert_eq!(pack_image(&world.shapes[0], &image).unwrap()[0], 160, "seed {seed} is stored by columns");
+
         let mut bulk = Bulk::new(&world.shapes[0], &world.storage);
         bulk.append(world.state.rows[0].iter().map(|(key, row)| (key.clone(), Some(row[..].into()))).collect())
             .unwrap();
