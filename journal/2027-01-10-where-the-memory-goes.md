@@ -39,3 +39,26 @@ The benchmark also differed from a server. A server measures its process before 
 ## The loan
 
 It stays, and so does [G44](bugs/2027-01-09-bug-G44-one-party-slows-the-others.md). Without it those tails would have had 213 MB. It can go once tails take less memory, or random keys are rare.
+
+## Later: much of the allocator's share is the threads'
+
+A scratch program wrote 60,000 rows to 4M, and proved the benchmark's queries between blocks. Its tries took 104 MB and its cache 146. Each figure is one run.
+
+| Threads that prove | Resident MB |
+|--:|--:|
+| 1 | 487 |
+| 4 | 499 |
+| 32 | 644 |
+
+So **each thread that proves holds about 5 MB,** most likely in partly used pages of each size class. `troth measure` has 32 such threads where a server of 4 cores has three that are busy, and that is half of the allocator's 310 MB above.
+
+The validators' excess of 80 to 99 MB after seven minutes was not reproduced, and is not cured. Three guesses failed in the same program, which held 510 MB before a save:
+
+| Guess | Resident MB | CPU |
+|---|--:|--:|
+| Give back all free memory before each save, splitting huge pages | 2 to 14 less | 2 ms a save |
+| Split huge pages too while memory is given back at once | 7 more than without | the same |
+| Look at 32 pages for the fullest, and not 4 | 8 more | the same |
+
+Giving memory back at once, as a server does above 80 MB of excess, saved 18 MB before a save and cost 10% more CPU. A server measures itself just then, when nearly all its free memory is in partly used pages.
+Only tails in slabs that a save can compact would free those. The loan therefore stays.
