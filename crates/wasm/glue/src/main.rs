@@ -5,6 +5,8 @@
 mod constants;
 mod copies;
 mod deferred;
+mod likeness;
+mod repack;
 mod split;
 mod traps;
 
@@ -44,7 +46,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     output.emit(dir)?;
     rest.emit_wasm_file(dir.join("rest.wasm"))?;
     for part in ["core_bg.wasm", "rest.wasm"] {
-        wasmparser::validate(&fs::read(dir.join(part))?).map_err(|error| format!("{part} is not valid: {error}"))?;
+        let repacked = repack::repack(&fs::read(dir.join(part))?)?;
+        wasmparser::validate(&repacked).map_err(|error| format!("{part} is not valid: {error}"))?;
+        fs::write(dir.join(part), repacked)?;
     }
     wrap_script(dir, &renamed)
 }

@@ -18,7 +18,7 @@ use walrus::{
 };
 
 use crate::constants::{Constants, Target};
-use crate::deferred::{Deferred, plain};
+use crate::deferred::Deferred;
 
 /// Functions by their positions, which are the same in every parse of one module.
 type Functions = BTreeSet<usize>;
@@ -34,10 +34,6 @@ pub struct Split {
 pub fn split(whole: &[u8], deferred: &Deferred, constants: &Constants, script: &str) -> Result<Split> {
     let mut config = ModuleConfig::new();
     config.generate_name_section(false).generate_producers_section(false);
-    // Functions of like names have like code, which compresses better side by side.
-    config.function_order(|module, functions| {
-        functions.sort_by_cached_key(|function| module.funcs.get(function.id()).name.as_deref().map(plain));
-    });
     let (mut first, mut rest) = (config.parse(whole)?, config.parse(whole)?);
     let (kept, entries, reached) = walk_to_deferred(&first, deferred, constants);
     let (early, late): (Slots, Slots) =
