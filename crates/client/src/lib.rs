@@ -36,16 +36,16 @@ pub use expected::Expected;
 pub use light_client::{LightClientOn, Selected};
 #[cfg(feature = "native")]
 pub use native::{
-    Abstention, Arriving, HTTP_PROTOCOL, HttpClient, LightClient, MOVED_HEADER, Native, Restore, ServerStatus,
-    ServerVersions, Servers, SetupError, Sighting, Transacted, Transaction, WIRE_VERSION_HEADER, announced_nonce,
-    tls_provider, tls_roots,
+    Abstention, Arriving, HTTP_PROTOCOL, HintDatagrams, HttpClient, LightClient, MOVED_HEADER, Native, Restore,
+    ServerStatus, ServerVersions, Servers, SetupError, Sighting, Transacted, Transaction, WIRE_VERSION_HEADER,
+    announced_nonce, tls_provider, tls_roots,
 };
 #[cfg(feature = "native")]
 #[doc(hidden)]
 pub use native::{Environment, Simulator};
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress, WantedIds};
-pub use platform::{Platform, SharedClient};
+pub use platform::{HintSource, Platform, SharedClient};
 pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
 pub use subscription::{Change, Subscription};
 pub use trust::{

@@ -352,7 +352,7 @@ impl<D: Platform> LightClientOn<D> {
         let began = self.now().steady;
         let is_awaited = &AtomicBool::new(false);
         let mut cross_check = None;
-        let mut hint = if D::FETCHES_HINTS { self.seek_hint(began) } else { None };
+        let mut hint = if D::FETCHES_HINTS { self.seek_hint(task.expected(), began) } else { None };
         let mut cross_check_at = Some(began + self.cross_check_delay(task.deadline().saturating_sub(began)));
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
@@ -399,7 +399,7 @@ impl<D: Platform> LightClientOn<D> {
                 {
                     hint = None;
                     if is_found {
-                        task.reconsider_hedge(self.now());
+                        task.reconsider_hedge(&self.client(), self.now());
                         return Poll::Ready(Event::Wake);
                     }
                 }

@@ -7,6 +7,7 @@ pub(crate) mod dialling;
 mod environment;
 mod framing;
 mod hello;
+mod hint_datagram;
 mod home;
 mod http;
 mod latency_cache;
@@ -22,6 +23,7 @@ mod versions;
 
 pub use environment::{Environment, Simulator};
 pub use hello::{HTTP_PROTOCOL, announced_nonce};
+pub use hint_datagram::HintDatagrams;
 pub use http::{HttpClient, tls_provider, tls_roots};
 pub use light_client::{LightClient, Native};
 pub use servers::{Abstention, Arriving, MOVED_HEADER, Restore, ServerStatus, Servers, SetupError, Sighting};

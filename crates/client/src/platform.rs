@@ -21,13 +21,13 @@ pub trait Platform {
     /// Adds to `heard` as the bytes of the reply arrive. Dropping the future ends the call.
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault>;
 
-    /// Whether it knows where a publisher's newest `network.json` is.
+    /// Whether it knows of a publisher that it can ask.
     fn can_fetch_hint(&self) -> bool {
         false
     }
 
-    /// The date and the hint of that file, if it lists the same servers.
-    async fn fetch_hint(&self) -> Option<Checked> {
+    /// A publisher's hint and how long that holds, if it is about the same list of servers.
+    async fn fetch_hint(&self, _source: HintSource) -> Option<Checked> {
         None
     }
 
@@ -39,6 +39,14 @@ pub trait Platform {
     /// Keeps [`Client::experience`], if it has anywhere to. Failing to is no error.
     /// It must be written before the next [`Self::at_home`] acts, since checking a reply may be the last thing a run does.
     fn keep_experience(&self, experience: impl FnOnce() -> Vec<u8>);
+}
+
+/// How to ask a publisher which servers are down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HintSource {
+    Datagram,
+    /// Its newest `network.json`.
+    File,
 }
 
 /// One [`Client`] for requests that overlap. It is never held while they wait.

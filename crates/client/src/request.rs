@@ -22,8 +22,8 @@ use crate::{
 };
 use bytes::Bytes;
 pub(crate) use route::{Route, SMALL_PAGE_HALVINGS, Turn};
-pub(crate) use schedule::TURN;
 use schedule::{BACKOFF_MIN, CallSchedule};
+pub(crate) use schedule::{TURN, write_hedge_delay};
 use std::sync::OnceLock;
 use std::{
     sync::{
@@ -330,9 +330,15 @@ impl<Q: Question> RequestTask<Q> {
         self.schedule.failed(&client.selector, &Fault::Overtaken, false, self.unasked(client), now.steady);
     }
 
-    /// Call this when a hint has come, which may allow a hedge that was held back.
-    pub(crate) fn reconsider_hedge(&mut self, now: Now) {
-        self.schedule.reconsider_hedge(now.steady);
+    /// Call this when a hint has come, which may allow a hedge that was held back, or name every server that is awaited.
+    pub(crate) fn reconsider_hedge(&mut self, client: &Client, now: Now) {
+        let mut awaited = self.attempts.iter().filter(|attempt| matches!(attempt.state, State::Called(_)));
+        let are_down = self.is_waiting() && awaited.all(|it| client.selector.is_hinted(it.server, now.steady));
+        self.schedule.reconsider_hedge(are_down && self.bytes_heard == 0, now.steady);
+    }
+
+    pub(crate) fn expected(&self) -> Expected {
+        self.schedule.expected
     }
 
     /// When it times out, by the monotonic clock.

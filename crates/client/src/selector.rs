@@ -7,7 +7,7 @@
 mod budget;
 mod stored;
 
-use crate::{Fault, reaction::Cause};
+use crate::{Fault, HintSource, reaction::Cause};
 use budget::HedgeBudget;
 use std::time::Duration;
 
@@ -49,7 +49,8 @@ pub(crate) struct ServerSelector {
     no_doubt_until: Duration,
     /// See [`Self::is_calm`].
     calm_until: Duration,
-    no_hint_fetch_until: Duration,
+    /// For each [`HintSource`].
+    no_hint_fetch_until: [Duration; 2],
     random: fastrand::Rng,
 }
 
@@ -83,7 +84,7 @@ impl ServerSelector {
             has_doubt: false,
             no_doubt_until: Duration::ZERO,
             calm_until: Duration::ZERO,
-            no_hint_fetch_until: Duration::ZERO,
+            no_hint_fetch_until: [Duration::ZERO; 2],
             random: fastrand::Rng::with_seed(seed),
         }
     }
@@ -136,11 +137,17 @@ impl ServerSelector {
         }
     }
 
-    /// Returns whether to fetch a hint now. Requests that overlap fetch only one.
-    pub fn take_turn_to_fetch_hint(&mut self, now: Duration) -> bool {
-        let is_due = now >= self.no_hint_fetch_until && !self.is_connected(now);
+    pub fn is_hinted(&self, server: usize, now: Duration) -> bool {
+        now < self.standings[server].hinted_until
+    }
+
+    /// Returns whether to fetch a hint now. Requests that overlap fetch only one, and a file is fetched only for want of any.
+    pub fn take_turn_to_fetch_hint(&mut self, source: HintSource, now: Duration) -> bool {
+        let is_wanted = source == HintSource::Datagram || now >= self.calm_until;
+        let paused_until = &mut self.no_hint_fetch_until[source as usize];
+        let is_due = is_wanted && now >= *paused_until;
         if is_due {
-            self.no_hint_fetch_until = now.saturating_add(HINT_FETCH_INTERVAL);
+            *paused_until = now.saturating_add(HINT_FETCH_INTERVAL);
         }
         is_due
     }

@@ -5,6 +5,7 @@
 
 mod check;
 mod health;
+mod hints;
 
 use axum::{
     Router,
@@ -19,7 +20,7 @@ use std::{
     convert::Infallible,
     fs,
     io::Write,
-    net::{SocketAddr, TcpListener},
+    net::{SocketAddr, TcpListener, UdpSocket},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -34,6 +35,7 @@ use crate::{
 };
 use check::{Checker, Lease};
 use health::Health;
+use hints::Hints;
 
 /// The pause between checks is a third of the lease, within these bounds.
 const PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -45,7 +47,8 @@ pub struct Publisher {
     checker: Checker,
     health: Option<Health>,
     signer: Arc<Signer>,
-    listener: Option<TcpListener>,
+    hints: Arc<Hints>,
+    sockets: Option<(TcpListener, UdpSocket)>,
 }
 
 #[derive(Default)]
@@ -56,8 +59,8 @@ struct Signer {
 }
 
 impl Publisher {
-    /// It will keep `file` up to date. With `signing`, it also attests by that key at that address. If `is_vouched`, its
-    /// operator knows that the committee in the file has not retired, so its first check needs only a quorum.
+    /// It will keep `file` up to date. With `signing`, it also attests by that key and gives hints at that address. If
+    /// `is_vouched`, its operator knows that the committee in the file has not retired, so its first check needs only a quorum.
     pub fn open(file: &Path, signing: Option<(SecretKey, SocketAddr)>, is_vouched: bool) -> Result<Self, Error> {
         let network = read(file)?;
         let (key, address) = signing.unzip();
@@ -66,30 +69,35 @@ impl Publisher {
         {
             return Err(Error::Failed(format!("{} names no publisher with the key {key}", file.display())));
         }
-        let bind = |address| {
-            let listener = TcpListener::bind(address).and_then(|tcp| tcp.set_nonblocking(true).map(|()| tcp));
-            listener.map_err(|cause| Error::Failed(format!("cannot listen on {address}: {cause}")))
-        };
+        let listen =
+            |address| bind(address).map_err(|cause| Error::Failed(format!("cannot listen on {address}: {cause}")));
         Ok(Self {
             file: file.into(),
             checker: Checker::resuming(&network, is_vouched)?,
             health: None,
             signer: Signer { key, ..Signer::default() }.into(),
-            listener: address.map(bind).transpose()?,
+            hints: Arc::default(),
+            sockets: address.map(listen).transpose()?,
         })
     }
 
     /// Runs until it is dropped. `report` is given the result of each check, and each file that is written between checks.
     pub async fn run(mut self, mut report: impl FnMut(Result<&Network, Error>)) -> Result<Infallible, Error> {
-        let listener = self.listener.take().map(tokio::net::TcpListener::from_std).transpose();
-        let listener = listener.map_err(|cause| Error::Failed(format!("cannot listen: {cause}")))?;
+        let register =
+            |(tcp, udp)| Ok((tokio::net::TcpListener::from_std(tcp)?, tokio::net::UdpSocket::from_std(udp)?));
+        let sockets: std::io::Result<_> = self.sockets.take().map(register).transpose();
+        let sockets = sockets.map_err(|cause| Error::Failed(format!("cannot listen: {cause}")))?;
+        let hints = self.hints.clone();
         let routes = Router::new().route(Attestation::PUBLISHER_PATH, post(attest));
         let file = self.file.clone();
         let serve_file = async move || fs::read(&file).map_err(|_| StatusCode::SERVICE_UNAVAILABLE);
         let routes = routes.route(troth_model::Publisher::FILE_PATH, get(serve_file));
         let routes = routes.layer(DefaultBodyLimit::max(size_of::<Hash>())).with_state(self.signer.clone());
         let serve = async {
-            if let Some(listener) = listener {
+            if let Some((listener, datagrams)) = sockets {
+                // In a task of their own, datagrams do not wait for a check, and a flood of them holds up none.
+                let mut answering = tokio::task::JoinSet::new();
+                answering.spawn(async move { hints.answer(datagrams).await });
                 drop(axum::serve(listener.tap_io(|tcp| _ = tcp.set_nodelay(true)), routes).await);
             }
             std::future::pending().await
@@ -153,6 +161,7 @@ impl Publisher {
             None => Health::new(&before)?,
         };
         let unresponsive = self.health.insert(health).unresponsive().await;
+        self.hints.set(&before, unresponsive.clone());
         if unresponsive == checked.unresponsive || read(&self.file)? != before {
             return Ok(None);
         }
@@ -167,6 +176,13 @@ impl Publisher {
         let checked = published.checked.clone().filter(|_| is_same);
         if checked == network.checked { Ok(()) } else { replace(to, &Network { checked, ..network }) }
     }
+}
+
+fn bind(address: SocketAddr) -> std::io::Result<(TcpListener, UdpSocket)> {
+    let (tcp, udp) = (TcpListener::bind(address)?, UdpSocket::bind(address)?);
+    tcp.set_nonblocking(true)?;
+    udp.set_nonblocking(true)?;
+    Ok((tcp, udp))
 }
 
 async fn attest(State(signer): State<Arc<Signer>>, root: Bytes) -> Result<Vec<u8>, StatusCode> {

@@ -1,10 +1,12 @@
 //! A publisher's hint of which servers are down. It cannot change what a client accepts, so it needs no trust.
 //!
 //! A page gets it with the app. An installed client has only an old file, and cannot tell a dead machine from a full link, or
-//! three silent servers from an overload. So it fetches the hint, but only once its first reply is late, which is seldom.
+//! three silent servers from an overload. So it asks the publishers by datagram: beside the first call of a visit, and otherwise
+//! once a reply is late. Where no datagram gets through, it fetches the publisher's file, which takes a connection.
 
-use crate::{LightClientOn, Platform, trust::accept::DETOUR};
-use std::time::Duration;
+use crate::{Expected, HintSource, LightClientOn, Platform, request::write_hedge_delay, trust::accept::DETOUR};
+use futures_util::future::{Either, select};
+use std::{pin::pin, time::Duration};
 use troth_model::Checked;
 
 impl<D: Platform> LightClientOn<D> {
@@ -16,17 +18,34 @@ impl<D: Platform> LightClientOn<D> {
 
     /// Returns work to run beside a request that `began` then, unless a hint would be of no use to it. The work gives whether it
     /// has found one.
-    pub(super) fn seek_hint(&self, began: Duration) -> Option<impl Future<Output = bool> + Unpin> {
+    pub(super) fn seek_hint(&self, expected: Expected, began: Duration) -> Option<impl Future<Output = bool> + Unpin> {
         let client = self.platform.can_fetch_hint().then(|| self.client())?;
-        let is_useful =
-            client.limits.hedging && !client.selector.is_connected(began) && !client.selector.is_calm(began);
-        let late_at = began.saturating_add(client.selector.patience(None, client.limits.patience, began) + DETOUR);
-        is_useful.then(|| {
+        let (selector, limits) = (&client.selector, client.limits);
+        let patience = selector.patience(None, limits.patience, began) + DETOUR;
+        // A program that has named its server must be told if that fails.
+        let is_settled = selector.is_connected(began) || selector.is_favourite_preferred();
+        let asked_at = began.saturating_add(match expected {
+            Expected::Held => write_hedge_delay(limits.write_patience, selector, began).saturating_sub(DETOUR),
+            _ if is_settled => selector.patience(selector.favourite(), limits.patience, began) + DETOUR,
+            _ => Duration::ZERO,
+        });
+        (limits.hedging && selector.servers() > 1).then(|| {
             Box::pin(async move {
-                self.platform.sleep_until(late_at).await;
-                let is_due = self.client().selector.take_turn_to_fetch_hint(late_at);
-                is_due && self.platform.fetch_hint().await.inspect(|checked| self.take_hint(checked)).is_some()
+                let datagram = pin!(self.fetch_hint(HintSource::Datagram, asked_at));
+                let file = pin!(self.fetch_hint(HintSource::File, asked_at.saturating_add(patience)));
+                match select(datagram, file).await {
+                    Either::Left((is_found, other)) | Either::Right((is_found, other)) => is_found || other.await,
+                }
             })
         })
+    }
+
+    async fn fetch_hint(&self, source: HintSource, at: Duration) -> bool {
+        // Even a timer that is due would let the first call's handshake get ahead.
+        if at > self.now().steady {
+            self.platform.sleep_until(at).await;
+        }
+        let is_due = self.client().selector.take_turn_to_fetch_hint(source, at);
+        is_due && self.platform.fetch_hint(source).await.inspect(|checked| self.take_hint(checked)).is_some()
     }
 }

@@ -1,7 +1,7 @@
 //! A phone with the system's clocks, tokio's sockets and a folder for its home.
 
 use super::{Servers, home::Home, latency_cache::LatencyCache};
-use crate::{Call, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient};
+use crate::{Call, Client, Delivery, Error, Fault, HintSource, LightClientOn, Limits, Now, Platform, SharedClient};
 use std::{
     path::Path,
     sync::{Arc, atomic::AtomicUsize},
@@ -66,8 +66,11 @@ impl Platform for Native {
         self.servers.can_fetch_hint()
     }
 
-    async fn fetch_hint(&self) -> Option<Checked> {
-        self.servers.fetch_hint().await
+    async fn fetch_hint(&self, source: HintSource) -> Option<Checked> {
+        match source {
+            HintSource::Datagram => self.servers.ask_for_hint().await,
+            HintSource::File => self.servers.fetch_hint().await,
+        }
     }
 
     async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {

@@ -1,7 +1,7 @@
 //! HTTP to a network's servers, over connections that stay open.
 
 use super::{
-    Environment, ServerVersions, WIRE_VERSION_HEADER, browser,
+    Environment, HintDatagrams, ServerVersions, WIRE_VERSION_HEADER, browser,
     framing::CountedBody,
     http::{HttpClient, unreachable},
     sockets::{CALL_CONTEXT, CallContext, WatchedConnector},
@@ -31,6 +31,8 @@ use troth_verify::Rejection;
 pub const MOVED_HEADER: &str = "troth-moved";
 
 const FILE_BYTES_MAX: usize = 1 << 20;
+/// For how long a hint that came by datagram holds. A client can ask again before that ends.
+const HINT_LIFE: Duration = Duration::from_secs(15);
 const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
 /// A status is under 2 KB. Parsing one can take over 16 times its size in memory, and validators parse each other's.
 const STATUS_BYTES_MAX: usize = 64 << 10;
@@ -50,6 +52,7 @@ pub struct Servers {
     pub(super) checked: Option<Checked>,
     /// The first of the publishers' [`troth_model::Publisher::file_url`].
     file_url: Option<Arc<str>>,
+    hint_datagrams: Arc<HintDatagrams>,
 }
 
 /// What whoever watches is told of each call.
@@ -339,6 +342,7 @@ impl Servers {
             is_browser: false,
             checked: network.checked.clone(),
             file_url: network.publishers.iter().find_map(|publisher| publisher.file_url.as_deref()).map(Arc::from),
+            hint_datagrams: HintDatagrams::new(network).into(),
         })
     }
 
@@ -425,7 +429,18 @@ impl Servers {
 
     /// A page is given its hint.
     pub(super) fn can_fetch_hint(&self) -> bool {
-        self.file_url.is_some() && !self.is_browser
+        (self.file_url.is_some() || self.can_send_datagrams()) && !self.is_browser
+    }
+
+    fn can_send_datagrams(&self) -> bool {
+        self.hint_datagrams.has_publishers() && self.environment().0.is_none()
+    }
+
+    pub(super) async fn ask_for_hint(&self) -> Option<Checked> {
+        let nonce = self.can_send_datagrams().then(|| self.environment().random())?;
+        let unresponsive = self.hint_datagrams.ask(nonce).await?;
+        let at = self.environment().wall_time();
+        Some(Checked { at, until: at.after(HINT_LIFE), unresponsive })
     }
 
     pub(super) async fn fetch_hint(&self) -> Option<Checked> {

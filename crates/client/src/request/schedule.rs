@@ -3,8 +3,12 @@
 //! A call is *owed* when the last one has failed, or has had its whole turn. Those calls are always made, so one honest
 //! server is enough. [`crate::reaction`] says how soon one follows a failure. Any earlier call is a *hedge*, which is made
 //! when a reply is late, and only if the client's budget allows it. A client that has no open connection makes two at once,
-//! since it may draw a second bad server. While a publisher [finds the network calm](ServerSelector::is_calm), such a client
-//! needs no budget until it has called f + 1 servers.
+//! since it may draw a second bad server.
+//!
+//! While a publisher [finds the network calm](ServerSelector::is_calm), a late reply is its server's fault, and a request may
+//! *search*: a query then hedges until it has called f + 1 servers, and a write that is late goes to two more at once.
+//! A hint can be minutes old when an overload begins. So a search overdraws the budget, and only a new client's query may
+//! begin one while that is spent.
 //!
 //! An overloaded server refuses at once, so silence means a bad server, and the first f + 1 servers are asked quickly.
 //! If they are all silent, a link is at fault and no call can help. So turns are then long for the first half of the time,
@@ -45,6 +49,12 @@ const SECOND_CALLS: u32 = 2;
 pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
+/// When a write that searches is hedged. With the usual `patience` that is after 0.7 s, when nearly every receipt has come, and
+/// another can still come within 1.5 s.
+pub fn write_hedge_delay(patience: Duration, selector: &ServerSelector, now: Duration) -> Duration {
+    selector.patience(None, patience / 20 * 7, now)
+}
+
 #[derive(Debug)]
 pub(super) struct CallSchedule {
     pub expected: Expected,
@@ -65,6 +75,7 @@ pub(super) struct CallSchedule {
     /// Whether the latest call is late, and no hedge was allowed.
     is_hedge_held_back: bool,
     first_late_at: Duration,
+    first_write_turn_ends: Duration,
     patience: Duration,
     /// It is short enough for every server to be asked a second time.
     backoff_max: Duration,
@@ -82,6 +93,9 @@ pub(super) struct CallSchedule {
     pub is_bulk: bool,
     pub is_write: bool,
     may_double: bool,
+    /// Whether the budget had a hedge left when it began.
+    may_search: bool,
+    is_searching: bool,
     /// How long a large write takes to send on a slow link.
     pub upload: Duration,
     hedging: bool,
@@ -110,6 +124,7 @@ impl CallSchedule {
             late_at: now,
             is_hedge_held_back: false,
             first_late_at: now,
+            first_write_turn_ends: now,
             patience: Duration::ZERO,
             backoff_max: BACKOFF_MAX.min(timeout / (selector.servers() as u32 + 4)).max(BACKOFF_MIN),
             bytes_heard: 0,
@@ -121,6 +136,8 @@ impl CallSchedule {
             is_bulk: limits.undated,
             is_write: false,
             may_double: expected == Expected::Held || !selector.is_connected(now),
+            may_search: !selector.budget.is_spent(now),
+            is_searching: false,
             upload: Duration::ZERO,
             hedging: limits.hedging,
             has_doubt: false,
@@ -153,14 +170,15 @@ impl CallSchedule {
             self.owed_at = self.owed_at.max(self.late_at);
             return false;
         }
-        let is_searching = selector.is_calm(now) && !selector.is_connected(now);
-        if is_searching {
+        let is_new = self.is_plain_query() && !selector.is_connected(now);
+        self.is_searching = selector.is_calm(now) && !self.is_bulk && (self.may_search || is_new);
+        if self.is_searching {
             self.is_link_full = false;
         } else if self.calls > 0 && self.is_plain_query() && selector.budget.suspects_full_link() {
             self.is_link_full = true;
             self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
         }
-        let may_hedge = selector.may_hedge(now) || is_searching && self.is_plain_query();
+        let may_hedge = self.is_searching || selector.may_hedge(now);
         let is_due = now >= self.owed_at || self.is_worth_hedging() && may_hedge;
         self.is_hedge_held_back = !is_due;
         if !is_due {
@@ -169,8 +187,8 @@ impl CallSchedule {
         is_due
     }
 
-    pub fn reconsider_hedge(&mut self, now: Duration) {
-        if self.is_hedge_held_back {
+    pub fn reconsider_hedge(&mut self, are_awaited_down: bool, now: Duration) {
+        if self.is_hedge_held_back || are_awaited_down {
             self.late_at = self.late_at.min(now);
         }
     }
@@ -212,28 +230,40 @@ impl CallSchedule {
         self.owed_at = now + self.turn(unasked, now);
         self.owed_on_full_link_at = now + self.turn_of_at_least(QUERY_TURN, unasked, now);
         if self.expected == Expected::Held && self.calls == 2 && self.may_double {
-            self.owed_at = self.owed_at.min(self.first_late_at.max(now + SECOND_WRITE_TURN));
+            self.owed_at = self.owed_at.min(self.first_write_turn_ends.max(now + SECOND_WRITE_TURN));
         }
         // A write that was refused everywhere and has now got through must wait for a block like any other.
         if self.is_write && unasked == 0 && selector.is_overloaded(now) {
             self.owed_at = self.owed_at.max(now + patience.min(self.deadline.saturating_sub(now) / 2));
         }
         self.late_at = match self.calls {
-            _ if unasked == 0 || self.expected == Expected::Held => self.owed_at,
+            _ if unasked == 0 => self.owed_at,
+            1 if self.may_hedge_write() => now + write_hedge_delay(patience, selector, now),
+            2 if self.may_hedge_write() && self.may_double => self.first_late_at.max(now),
+            _ if self.expected == Expected::Held => self.owed_at,
             1 if self.has_doubt => now,
             // If the first call failed at once, the second has time to answer alone.
             2 if self.may_double && self.expected == Expected::Long => self.first_late_at.max(now + LONG_REPLY_LEAD),
             2 if self.may_double => self.first_late_at.max(now),
+            // A fourth call that waited for the third would be answered after more than a second.
+            3 if self.is_searching && !self.may_double => now,
             _ => now.saturating_add(patience),
         };
         if self.calls == 1 {
             self.first_late_at = self.late_at;
+            self.first_write_turn_ends = self.owed_at;
         }
     }
 
     /// A write waits for a block wherever it is sent. And once more than f servers have been asked, an honest one has.
     fn is_worth_hedging(&self) -> bool {
-        self.hedging && self.expected != Expected::Held && self.has_short_turns()
+        let is_held = self.expected == Expected::Held;
+        self.hedging && if is_held { self.is_searching && self.may_hedge_write() } else { self.has_short_turns() }
+    }
+
+    /// Whether it is a small write that has yet to go to a third server, or to f + 1. It is hedged only in a search.
+    fn may_hedge_write(&self) -> bool {
+        self.is_write && self.upload.is_zero() && self.calls <= self.faults.min(2)
     }
 
     fn has_short_turns(&self) -> bool {
@@ -313,6 +343,7 @@ impl CallSchedule {
     /// There is nobody to call before `until`, or at all.
     pub fn rest(&mut self, until: Option<Duration>) {
         self.late_at = until.unwrap_or(self.deadline);
+        self.is_hedge_held_back = false;
         self.owed_at = self.owed_at.max(self.late_at);
     }
 }

@@ -32,7 +32,11 @@ impl HedgeBudget {
     }
 
     pub fn has_hedge(&self, now: Duration) -> bool {
-        !self.suspects_full_link() && self.full_at <= now + (HEDGES_MAX - 1) * REFILL_TIME
+        !self.suspects_full_link() && !self.is_spent(now)
+    }
+
+    pub fn is_spent(&self, now: Duration) -> bool {
+        self.full_at > now + (HEDGES_MAX - 1) * REFILL_TIME
     }
 
     pub fn spend(&mut self, now: Duration) {

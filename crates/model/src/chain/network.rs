@@ -101,9 +101,10 @@ pub struct Network {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Publisher {
     pub key: PublicKey,
-    /// Where servers reach it. Clients never call it.
+    /// Where servers reach it. Clients only ask for its hint, by a datagram to the same host and port.
     pub url: String,
-    /// Where a web host serves the `network.json` that it keeps. An installed client looks there for [`Checked::unresponsive`].
+    /// Where a web host serves the `network.json` that it keeps. An installed client whose datagram gets no reply looks
+    /// there for [`Checked::unresponsive`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_url: Option<String>,
 }

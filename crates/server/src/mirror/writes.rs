@@ -3,6 +3,7 @@
 //! The service has checked the signature and the member's share, so no forgery or flood reaches a voter through here.
 //! If the upstreams will not take a write, its client is refused too, and not left waiting for a receipt.
 
+use parking_lot::Mutex;
 use std::{
     sync::{
         Arc,
@@ -10,7 +11,10 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout},
+};
 use troth_client::{Fault, LightClient, Limits, Outcome, Servers, Sighting};
 use troth_model::{SignedTransaction, TransactionId};
 
@@ -23,6 +27,8 @@ use troth_node::{
 
 /// If the client still cares after this long, it sends the transaction again.
 const TRYING_TIME: Duration = Duration::from_secs(10);
+/// An upstream that has sent a receipt within this time is taken to be up.
+const UP_FOR: Duration = Duration::from_secs(1);
 
 pub async fn relay(
     upstreams: Upstreams,
@@ -37,6 +43,7 @@ pub async fn relay(
     // A client for each write, since replies to one client overtake each other. They share a reading, and whom to ask first.
     let (clock, reliable) =
         (Arc::new(LightClient::new(&upstreams.servers, limits)), UpstreamSelector::new(upstreams.quickest.get()));
+    let receipted_at = Arc::new(Mutex::new(None::<Instant>));
     let mut ticks = tokio::time::interval(TICK);
     loop {
         let transaction = tokio::select! {
@@ -49,6 +56,7 @@ pub async fn relay(
         };
         let (upstreams, turn) = (upstreams.clone(), turns.take(mempool.signer_of(transaction.id())));
         let (clock, reliable, service, mempool) = (clock.clone(), reliable.clone(), service.clone(), mempool.clone());
+        let receipted_at = receipted_at.clone();
         tokio::spawn(async move {
             let Ok(_turn) = timeout(TRYING_TIME, turn).await else {
                 mempool.remove([&transaction]);
@@ -58,13 +66,18 @@ pub async fn relay(
             let light_client =
                 Box::new(LightClient::new(&passing_on_refusals(&upstreams, service.clone(), transaction.id()), limits));
             light_client.share_time(&clock);
-            light_client.prefer(reliable.get());
+            // Only a suggested upstream gets a health check, which a steady flow of writes does not need.
+            match receipted_at.lock().is_some_and(|at| at.elapsed() < UP_FOR) {
+                true => light_client.prefer(reliable.get()),
+                false => light_client.suggest(reliable.get()),
+            }
             let outcome = Box::pin(light_client.submit(&transaction)).await;
             // First, so that a client which sends it again is not taken to be waiting for this attempt.
             mempool.remove([&transaction]);
             match outcome {
                 Outcome::Included { warrant, .. } => {
                     reliable.set(warrant.server);
+                    *receipted_at.lock() = Some(Instant::now());
                     clock.share_time(&light_client);
                 }
                 Outcome::Expired(_) => {}

@@ -11,7 +11,7 @@ use troth_model::{Height, Network};
 use crate::Error;
 
 /// The time from one round of queries to the next.
-pub const INTERVAL: Duration = Duration::from_secs(2);
+pub const INTERVAL: Duration = Duration::from_secs(1);
 /// It allows for a new connection to another site, and a time reading that crosses to a third.
 const PROMPT: Duration = Duration::from_millis(750);
 

@@ -1,0 +1,125 @@
+//! A publisher's hint in one UDP datagram each way, on the port of its URL.
+//!
+//! The hint then arrives while a client's first connection is still being opened, and costs no server anything. It needs no
+//! trust, so nothing is signed. A request is padded, so that a reply to a forged address is never larger than what caused it.
+//! `docs/protocol.md` has the format.
+
+use super::resolver;
+use futures_util::future::select_ok;
+use hyper::Uri;
+use std::{
+    io,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    time::Duration,
+};
+use tokio::{net::UdpSocket, time::timeout};
+use troth_model::{Network, wire};
+
+const PREFIX: &[u8] = b"troth hint ";
+const NONCE_BYTES: usize = 32;
+/// It leaves room in the reply for 100 servers.
+const REQUEST_BYTES: usize = 256;
+/// A client asks only the first so many publishers, and goes by the first reply.
+const PUBLISHERS_MAX: usize = 4;
+const WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// The datagrams about one list of servers.
+#[derive(Debug)]
+pub struct HintDatagrams {
+    /// How every request begins. It names the list, since a hint gives only positions in that.
+    head: Vec<u8>,
+    publishers: Vec<(String, u16)>,
+}
+
+impl HintDatagrams {
+    pub fn new(network: &Network) -> Self {
+        let urls = Vec::from_iter(network.servers.iter().map(|server| server.url.trim_end_matches('/')));
+        let address = |uri: Uri| Some((uri.host()?.trim_matches(['[', ']']).to_owned(), uri.port_u16()?));
+        let publishers = network.publishers.iter().filter_map(|publisher| address(publisher.url.parse().ok()?));
+        Self {
+            head: [PREFIX, blake3::hash(urls.join(" ").as_bytes()).as_bytes()].concat(),
+            publishers: publishers.take(PUBLISHERS_MAX).collect(),
+        }
+    }
+
+    /// Returns a publisher's reply, unless `request` is anything but a request about this list.
+    pub fn reply(&self, request: &[u8], unresponsive: &Option<Vec<u16>>) -> Option<Vec<u8>> {
+        let rest = request.strip_prefix(&self.head[..]).filter(|_| request.len() == REQUEST_BYTES)?;
+        Some([&rest[..NONCE_BYTES], &wire::encode(unresponsive)].concat()).filter(|reply| reply.len() < REQUEST_BYTES)
+    }
+
+    pub(super) fn has_publishers(&self) -> bool {
+        !self.publishers.is_empty()
+    }
+
+    /// Returns [`troth_model::Checked::unresponsive`], if any publisher replies. There must be one to ask.
+    pub(super) async fn ask(&self, nonce: [u8; NONCE_BYTES]) -> Option<Option<Vec<u16>>> {
+        let asking = self.publishers.iter().map(|(host, port)| Box::pin(self.ask_one(host, *port, nonce)));
+        Some(timeout(WAIT_MAX, select_ok(asking)).await.ok()?.ok()?.0)
+    }
+
+    fn request(&self, nonce: [u8; NONCE_BYTES]) -> Vec<u8> {
+        let mut request = [&self.head[..], &nonce].concat();
+        request.resize(REQUEST_BYTES, 0);
+        request
+    }
+
+    async fn ask_one(&self, host: &str, port: u16, nonce: [u8; NONCE_BYTES]) -> io::Result<Option<Vec<u16>>> {
+        let mut failure = io::ErrorKind::NotFound.into();
+        for address in resolver::SYSTEM.resolve(host, port).await? {
+            match self.exchange(address, nonce).await {
+                Ok(unresponsive) => return Ok(unresponsive),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    async fn exchange(&self, publisher: SocketAddr, nonce: [u8; NONCE_BYTES]) -> io::Result<Option<Vec<u16>>> {
+        let any = if publisher.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let socket = UdpSocket::bind(SocketAddr::new(any, 0)).await?;
+        socket.connect(publisher).await?;
+        socket.send(&self.request(nonce)).await?;
+        let mut reply = [0; REQUEST_BYTES];
+        let length = socket.recv(&mut reply).await?;
+        let hint = reply[..length].strip_prefix(&nonce).and_then(|hint| wire::decode(hint, REQUEST_BYTES, "hint").ok());
+        hint.ok_or_else(|| io::ErrorKind::InvalidData.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn about(list: u8, publishers: &[&UdpSocket]) -> HintDatagrams {
+        let address = |socket: &&UdpSocket| ("127.0.0.1".into(), socket.local_addr().unwrap().port());
+        HintDatagrams { head: [PREFIX, &[list; 32]].concat(), publishers: publishers.iter().map(address).collect() }
+    }
+
+    #[test]
+    fn only_a_whole_request_about_the_same_list_gets_a_reply_and_that_is_smaller() {
+        let (datagrams, hint) = (about(1, &[]), Some(vec![3]));
+        let request = datagrams.request([7; 32]);
+        let reply = datagrams.reply(&request, &hint).unwrap();
+        for other in [&[][..], &request[..REQUEST_BYTES - 1], &about(2, &[]).request([7; 32]), &reply] {
+            assert_eq!(datagrams.reply(other, &hint), None);
+        }
+        assert!(datagrams.reply(&request, &Some(vec![0; 100])).unwrap().len() < request.len());
+        assert_eq!(datagrams.reply(&request, &Some(vec![0; 200])), None);
+    }
+
+    #[tokio::test]
+    async fn one_publisher_suffices_beside_one_that_is_silent_and_one_that_repeats_an_old_reply() {
+        let bind = async || UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let (silent, stale, sound) = (bind().await, bind().await, bind().await);
+        let datagrams = about(1, &[&silent, &stale, &sound]);
+        let publishers = async {
+            let mut request = [0; REQUEST_BYTES];
+            let client = stale.recv_from(&mut request).await.unwrap().1;
+            stale.send_to(&datagrams.reply(&datagrams.request([6; 32]), &None).unwrap(), client).await.unwrap();
+            let client = sound.recv_from(&mut request).await.unwrap().1;
+            sound.send_to(&datagrams.reply(&request, &Some(vec![3])).unwrap(), client).await.unwrap();
+        };
+        assert_eq!(tokio::join!(datagrams.ask([7; 32]), publishers).0, Some(Some(vec![3])));
+    }
+}
