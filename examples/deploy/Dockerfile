@@ -9,6 +9,6 @@ FROM debian:bookworm-slim
 RUN useradd --uid 1000 --create-home troth
 COPY --from=build /src/target/release/troth /usr/local/bin/
 USER troth
-EXPOSE 7400 7449 7450
+EXPOSE 7400 7449 7449/udp 7450
 ENTRYPOINT ["troth"]
 CMD ["serve", "/server"]

@@ -29,7 +29,8 @@ const OPEN_FOR: Duration = Duration::from_secs(60);
 
 /// A publisher's hint counts for at most this long, however far off its file's date is.
 const HINT_LIFE_MAX: Duration = Duration::from_secs(300);
-const HINT_FETCH_INTERVAL: Duration = Duration::from_secs(10);
+/// For each [`HintSource`]. A publisher has a new hint every second, but its file takes a connection.
+const HINT_FETCH_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 
 /// All times are by the monotonic clock.
 #[derive(Debug)]
@@ -141,15 +142,23 @@ impl ServerSelector {
         now < self.standings[server].hinted_until
     }
 
+    /// How many servers may be faulty besides those that a hint names.
+    pub fn unknown_faults(&self, now: Duration) -> usize {
+        self.faults.saturating_sub(self.standings.iter().filter(|standing| now < standing.hinted_until).count())
+    }
+
     /// Returns whether to fetch a hint now. Requests that overlap fetch only one, and a file is fetched only for want of any.
     pub fn take_turn_to_fetch_hint(&mut self, source: HintSource, now: Duration) -> bool {
         let is_wanted = source == HintSource::Datagram || now >= self.calm_until;
-        let paused_until = &mut self.no_hint_fetch_until[source as usize];
-        let is_due = is_wanted && now >= *paused_until;
+        let is_due = is_wanted && now >= self.no_hint_fetch_until[source as usize];
         if is_due {
-            *paused_until = now.saturating_add(HINT_FETCH_INTERVAL);
+            self.put_off_hint_fetch(source, now);
         }
         is_due
+    }
+
+    pub fn put_off_hint_fetch(&mut self, source: HintSource, now: Duration) {
+        self.no_hint_fetch_until[source as usize] = now.saturating_add(HINT_FETCH_INTERVALS[source as usize]);
     }
 
     /// Whether a publisher has just seen a quorum answer promptly, and this client has seen no overload since. A late reply

@@ -29,7 +29,7 @@ pub struct Args {
     /// The secret key of a publisher that the file names. Without it, only pages that fetch the file gain
     #[arg(long, value_name = "FILE", requires = "listen")]
     key: Option<PathBuf>,
-    /// Where to take the calls of servers, which pass its word on to clients
+    /// Where to take the calls of servers, which pass its word on to clients. By UDP it tells clients there which servers are down
     #[arg(long, value_name = "IP:PORT", requires = "key")]
     listen: Option<SocketAddr>,
     // With this, a publisher starts while some servers are down. It is off because retired keys could then deceive it by

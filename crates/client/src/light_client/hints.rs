@@ -45,7 +45,13 @@ impl<D: Platform> LightClientOn<D> {
         if at > self.now().steady {
             self.platform.sleep_until(at).await;
         }
-        let is_due = self.client().selector.take_turn_to_fetch_hint(source, at);
-        is_due && self.platform.fetch_hint(source).await.inspect(|checked| self.take_hint(checked)).is_some()
+        if !self.client().selector.take_turn_to_fetch_hint(source, at) {
+            return false;
+        }
+        let Some(checked) = self.platform.fetch_hint(source).await else { return false };
+        self.take_hint(&checked);
+        // In an overload the hint has no list, and the file would say no more.
+        self.client().selector.put_off_hint_fetch(HintSource::File, at);
+        true
     }
 }

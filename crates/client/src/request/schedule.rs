@@ -1,12 +1,13 @@
 //! When a request makes its next call.
 //!
-//! A call is *owed* when the last one has failed, or has had its whole turn. Those calls are always made, so one honest
-//! server is enough. [`crate::reaction`] says how soon one follows a failure. Any earlier call is a *hedge*, which is made
+//! A call is *owed* when the last one has failed, has had its whole turn, or has gone to a server that a new hint names. Those
+//! calls are always made, so one honest server is enough. [`crate::reaction`] says how soon one follows a failure. Any earlier call is a *hedge*, which is made
 //! when a reply is late, and only if the client's budget allows it. A client that has no open connection makes two at once,
 //! since it may draw a second bad server.
 //!
 //! While a publisher [finds the network calm](ServerSelector::is_calm), a late reply is its server's fault, and a request may
-//! *search*: a query then hedges until it has called f + 1 servers, and a write that is late goes to two more at once.
+//! *search*: a query then hedges until it has called f + 1 servers, and a late write goes to two more at once, or to
+//! fewer if the hint names most of the f that may be faulty.
 //! A hint can be minutes old when an overload begins. So a search overdraws the budget, and only a new client's query may
 //! begin one while that is spent.
 //!
@@ -30,6 +31,8 @@ const RESET_GRACE: Duration = Duration::from_millis(40);
 const LONG_REPLY_LEAD: Duration = Duration::from_millis(50);
 /// One write in 22 draws two of three bad servers, and should still take under 4 s. So its second turn is short.
 const SECOND_WRITE_TURN: Duration = Duration::from_millis(1200);
+/// Only one write in 220 draws three bad servers among twelve.
+const WRITE_HEDGES_MAX: u32 = 2;
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
@@ -179,7 +182,7 @@ impl CallSchedule {
             self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
         }
         let may_hedge = self.is_searching || selector.may_hedge(now);
-        let is_due = now >= self.owed_at || self.is_worth_hedging() && may_hedge;
+        let is_due = now >= self.owed_at || self.is_worth_hedging(selector, now) && may_hedge;
         self.is_hedge_held_back = !is_due;
         if !is_due {
             self.late_at = self.owed_at;
@@ -188,7 +191,10 @@ impl CallSchedule {
     }
 
     pub fn reconsider_hedge(&mut self, are_awaited_down: bool, now: Duration) {
-        if self.is_hedge_held_back || are_awaited_down {
+        if are_awaited_down {
+            self.owed_at = self.owed_at.min(now);
+            self.owed_on_full_link_at = self.owed_at;
+        } else if self.is_hedge_held_back {
             self.late_at = self.late_at.min(now);
         }
     }
@@ -238,8 +244,8 @@ impl CallSchedule {
         }
         self.late_at = match self.calls {
             _ if unasked == 0 => self.owed_at,
-            1 if self.may_hedge_write() => now + write_hedge_delay(patience, selector, now),
-            2 if self.may_hedge_write() && self.may_double => self.first_late_at.max(now),
+            1 if self.is_small_write() => now + write_hedge_delay(patience, selector, now),
+            2 if self.is_small_write() && self.may_double => self.first_late_at.max(now),
             _ if self.expected == Expected::Held => self.owed_at,
             1 if self.has_doubt => now,
             // If the first call failed at once, the second has time to answer alone.
@@ -256,14 +262,17 @@ impl CallSchedule {
     }
 
     /// A write waits for a block wherever it is sent. And once more than f servers have been asked, an honest one has.
-    fn is_worth_hedging(&self) -> bool {
-        let is_held = self.expected == Expected::Held;
-        self.hedging && if is_held { self.is_searching && self.may_hedge_write() } else { self.has_short_turns() }
+    fn is_worth_hedging(&self, selector: &ServerSelector, now: Duration) -> bool {
+        let write_hedges = if self.is_searching && self.is_small_write() { selector.unknown_faults(now) } else { 0 };
+        self.hedging
+            && match self.expected {
+                Expected::Held => self.calls <= WRITE_HEDGES_MAX.min(write_hedges as u32),
+                _ => self.has_short_turns(),
+            }
     }
 
-    /// Whether it is a small write that has yet to go to a third server, or to f + 1. It is hedged only in a search.
-    fn may_hedge_write(&self) -> bool {
-        self.is_write && self.upload.is_zero() && self.calls <= self.faults.min(2)
+    fn is_small_write(&self) -> bool {
+        self.is_write && self.upload.is_zero()
     }
 
     fn has_short_turns(&self) -> bool {

@@ -1,8 +1,9 @@
-//! What a publisher's hint changes in whom a new client calls, and when.
+//! What a publisher's hint changes in whom a client calls, and when.
 
 use super::stage::*;
-use crate::{Call, Client, Fault};
+use crate::{Call, Client, Event, Fault, RequestTask, Step};
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
+use troth_model::SecretKey;
 
 const MS: Duration = Duration::from_millis(1);
 const LIFE: Duration = Duration::from_secs(60);
@@ -74,4 +75,78 @@ fn a_hint_brings_forward_only_the_fourth_call_and_only_while_it_says_that_a_quor
     let calm = calls_among_silent(hinted(&stage, 0, Some(&[]), LIFE));
     assert_eq!(calm[..4], [0, 300, 300, 600]);
     assert!(calm[4] >= 5000 && calm[5] >= 10_000 && calm.len() <= usual.len() + 1, "{calm:?} against {usual:?}");
+}
+
+fn connected(stage: &Stage, unresponsive: Option<&[u16]>) -> Client {
+    let mut client = stage.awake_client();
+    client.selector.hint(unresponsive, LIFE, Duration::ZERO);
+    client
+}
+
+/// Its connection leads into a lost site, and so do its first two hedges, whose handshakes look like a full link.
+#[test]
+fn a_connected_client_whose_first_three_servers_ignore_it_has_its_answer_within_a_second() {
+    let stage = Stage::new();
+    for question in [query(), short_query()] {
+        let mut calls = 0;
+        let ran = run(&mut connected(&stage, Some(&[])), question, |call, _| {
+            calls += 1;
+            call.is_slow_to_connect.store(matches!(calls, 2 | 3), Relaxed);
+            if calls <= 3 { silent() } else { (250 * MS, stage.honest(1).1) }
+        });
+        assert!(ran.result.is_ok() && ran.took <= 1000 * MS, "{:?}", ran.took);
+    }
+}
+
+/// Its hint was made before the overload, in which every reply takes 1.4 s.
+#[test]
+fn an_old_hint_costs_an_overload_one_search_for_each_connected_client() {
+    let stage = Stage::new();
+    let mut client = connected(&stage, Some(&[]));
+    let calls =
+        |n: u32| run_from(n * 2_000 * MS, &mut client, query(), |_, _| (1400 * MS, stage.honest(1).1)).asked.len();
+    assert_eq!(Vec::from_iter((0..12).map(calls)), [4, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
+}
+
+#[test]
+fn a_hint_that_names_the_awaited_server_brings_one_more_call_at_once_whatever_the_budget() {
+    let stage = Stage::new();
+    for (named, calls) in [(0, 1), (1, 0)] {
+        let mut client = stage.awake_client();
+        (0..9).for_each(|_| client.selector.budget.spend(Duration::ZERO));
+        client.selector.budget.is_slow_to_connect.store(true, Relaxed);
+        let mut task = RequestTask::new(short_query(), &client, now(Duration::ZERO));
+        let call_at = |task: &mut RequestTask<_>, client: &mut Client, at| match task.step(client, now(at), Event::Wake)
+        {
+            Step::Wait { call, .. } => call.map(|call| call.server),
+            Step::Done(_) => panic!("nobody has replied"),
+        };
+        assert_eq!(call_at(&mut task, &mut client, Duration::ZERO), Some(0));
+        client.selector.hint(Some(&[named]), LIFE, 50 * MS);
+        task.reconsider_hedge(&client, now(50 * MS));
+        assert_eq!((0..3).filter_map(|_| call_at(&mut task, &mut client, 50 * MS)).count(), calls);
+    }
+}
+
+/// When a write that begins at `start` makes its first four calls, in ms, if no server ever replies.
+fn calls_of_held_write(client: &mut Client, start: Duration) -> Vec<u128> {
+    let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
+    let mut called = Vec::new();
+    run_from(start, client, signed, |_, now| (called.push((now.steady - start).as_millis()), silent()).1);
+    called[..4].to_vec()
+}
+
+#[test]
+fn a_held_write_is_copied_early_only_in_a_calm_network_and_for_the_faults_that_the_hint_leaves_open() {
+    let stage = Stage::new();
+    let calls = |unresponsive| calls_of_held_write(&mut connected(&stage, unresponsive), Duration::ZERO);
+    let usual = [0, 2000, 3200, 6400];
+    assert_eq!(calls(None), usual);
+    assert_eq!(calls(Some(&[9, 10, 11])), usual);
+    assert_eq!(calls(Some(&[10, 11]))[..3], [0, 700, 2000]);
+    assert_eq!(calls(Some(&[])), [0, 700, 700, 2700]);
+
+    let mut client = connected(&stage, Some(&[]));
+    calls_of_held_write(&mut client, Duration::ZERO);
+    assert_eq!(calls_of_held_write(&mut client, 20_000 * MS), usual, "the search has spent its budget");
 }

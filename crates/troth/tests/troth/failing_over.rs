@@ -55,6 +55,24 @@ fn a_publishers_file_names_a_paused_server_until_it_is_back_and_new_clients_leav
     until("the file names none again", || unresponsive(&site) == Some(vec![]));
 }
 
+/// Its patience is so long that only the hint can move it on, and its own file has none.
+#[test]
+fn an_installed_client_learns_by_datagram_that_its_first_server_is_down() {
+    let mut site = Site::new();
+    site.up(&["--servers", "4", "--notice", "60"]);
+    until("the file names none", || unresponsive(&site) == Some(vec![]));
+    signal(site.pid(2), Signal::STOP);
+    until("the file names it", || unresponsive(&site) == Some(vec![2]));
+    let limits = Limits { patience: Duration::from_secs(100), timeout: Duration::from_secs(1000), ..Limits::default() };
+    let (client, called) = watched(&Network { checked: None, ..site.network() }, limits);
+    client.suggest(2);
+    let ask = async { tokio::time::timeout(Duration::from_secs(5), client.header(Height(0))).await };
+    let answer = Runtime::new().unwrap().block_on(ask);
+    signal(site.pid(2), Signal::CONT);
+    assert_ne!(answer.expect("it waits for the paused server").unwrap().warrant.server, 2);
+    assert_eq!(called.lock().unwrap()[0], 2);
+}
+
 /// Three of its addresses take the request and never reply. Without a hint, the fourth call would wait for 1.8 s.
 #[test]
 fn an_installed_client_whose_reply_is_late_fetches_the_hint_and_calls_a_fourth_server_early() {
