@@ -27,12 +27,14 @@ function hint({ url }: { url: string }) {
 
 function preconnect(network: string): number | undefined {
   try {
-    const { servers, caches = [] } = JSON.parse(network);
+    const { servers, caches = [], checked } = JSON.parse(network);
     // In an appeal, a handshake from each visitor would cost the servers more than all the queries do.
     if (caches.length) return void caches.slice(0, PRECONNECTED_CACHES_MAX).forEach(hint);
     const urls: string[] = servers.map(({ url }: { url: string }) => url.replace(/\/+$/, ""));
     const last = urls.indexOf(localStorage.getItem(STORED) ?? "");
-    const server = last < 0 ? Math.floor(Math.random() * urls.length) : last;
+    // The phone asks those that the publisher found down last, so a connection to one of them would be no head start.
+    const up = [...urls.keys()].filter((server) => !checked?.unresponsive?.includes(server));
+    const server = up.includes(last) ? last : (up[Math.floor(Math.random() * up.length)] ?? 0);
     hint(servers[server]);
     return server;
   } catch {
