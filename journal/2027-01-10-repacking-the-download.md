@@ -39,3 +39,24 @@ Together the first download fell to 247,009 bytes, and the second file from 501 
 
 ## What is left
 The table of links between the two files takes 2.7 KB, and might take half of that if it were numbered in the new order.
+
+## The first page's CPU
+Chromium's trace gives the thread's time for each function that it compiles. These are medians of three new browsers, not slowed, on a crowded machine and with the tracing's own cost, so only the shares count.
+
+| Part of a visit | CPU, ms | Functions compiled | Of that, compiling, ms |
+|---|--:|--:|--:|
+| `connect`, which the measure leaves out | 75 | 475 | 14 |
+| The first page, before its call | 32 | 778 | 25 |
+| The warm-up, while the call is out | 39 | 509 | 17 |
+| The first page, after its reply | 8.5 | 24 | 1.3 |
+| A later page, before and after | 1.5 and 5.3 | 0 | 0 |
+
+A function costs 11 µs and 0.06 µs for each byte, and the 778 have 204 KB. So two thirds of a first page is the compiler, and with that gone it would cost about a third more than a later page.
+We built none of these, and both targets are still missed.
+
+| Option | Why not |
+|---|---|
+| Inline every function that has one caller | It spares 231 of the 778, which is 2.5 ms of 40 (*computed*), and `wasm-opt` showed that it adds 3 KB |
+| Warm up as soon as `connect` ends | The measure waits 400 ms there, so it would show the target met. An app asks at once, and would wait longer |
+| Warm up in a second worker | Both would compile the same functions in the same order, and Chromium cannot slow a worker to measure it |
+| Send the parser and planner as a file of their own, ahead of the verifier | It is the real cure until browsers take compilation hints: they would compile, and the call would leave, while the verifier downloads. It needs a split in three, and a measure that includes the download |

@@ -41,6 +41,18 @@ pub struct Constants {
 /// A data segment's place in the file, and its address.
 type Segment = (Range<usize>, usize);
 
+/// Whether the data at these addresses is a `core::panic::Location`: the address and length of a source file's name, a line and
+/// a column. A zero follows that name, as it does no other text.
+fn is_source_location(addresses: Range<usize>, linked: &[u8], segments: &[Segment]) -> Option<bool> {
+    let from = |at: usize| {
+        let (bytes, start) = segments.iter().find(|(bytes, start)| (*start..start + bytes.len()).contains(&at))?;
+        linked.get(bytes.start + at - start..bytes.end)
+    };
+    let &[name, length, _, _] = from(addresses.start)?.get(..addresses.len())?.as_chunks().0 else { return None };
+    let [name, length] = [name, length].map(|word| u32::from_le_bytes(word) as usize);
+    Some(from(name)?.get(..=length)?.ends_with(b".rs\0"))
+}
+
 impl Constants {
     /// `linked` must have been linked with `--emit-relocs`, and `parsed` must have been read from it.
     /// The code at the places `removed` points to nothing any more.
@@ -85,6 +97,12 @@ impl Constants {
         for place in removed.iter().cloned().flatten() {
             constants.in_code.remove(&place);
         }
+        // Only a panic's message would show where in the source it came from, and there is none.
+        let symbols = &constants.symbols;
+        constants.in_code.retain(|_, target| match *target {
+            Target::Symbol(symbol) => is_source_location(symbols[symbol].clone(), linked, &segments) != Some(true),
+            Target::Slot(_) => true,
+        });
         for (id, function) in parsed.funcs.iter_local() {
             let Some((name, bytes)) = parsed.funcs.get(id).name.clone().zip(function.original_range.clone()) else {
                 continue;
