@@ -110,11 +110,13 @@ impl Publisher {
                         Instant::now() + pause
                     }
                     Err(error) => {
-                        report(Err(error));
-                        // Its last hint must not go on saying that all is well. The check has reported why it may fail too.
-                        if self.health.is_some() {
-                            drop(self.publish_hint().await);
+                        // Its last hint must not go on saying that all is well. The check's error says why this may fail too.
+                        if self.health.is_some()
+                            && let Ok(Some(network)) = self.publish_hint().await
+                        {
+                            report(Ok(&network));
                         }
+                        report(Err(error));
                         sleep(PAUSE_AFTER_FAILURE).await;
                         continue;
                     }

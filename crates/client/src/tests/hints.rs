@@ -103,6 +103,7 @@ fn a_connected_client_whose_first_three_servers_ignore_it_has_its_answer_within_
 fn an_old_hint_costs_an_overload_one_search_for_each_connected_client() {
     let stage = Stage::new();
     let mut client = connected(&stage, Some(&[]));
+    client.limits.max_age = LIFE;
     let calls =
         |n: u32| run_from(n * 2_000 * MS, &mut client, query(), |_, _| (1400 * MS, stage.honest(1).1)).asked.len();
     assert_eq!(Vec::from_iter((0..12).map(calls)), [4, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
