@@ -1,6 +1,6 @@
 ---
 area: clients
-summary: One number for the frame pointer and an order by likeness take 10 KB off the first download and 19 KB off the second
+summary: One number for the frame pointer and an order by likeness take the first download to 245 KB; two thirds of a first page is the browser's compiler
 ---
 # Repacking the download
 
@@ -35,7 +35,8 @@ Each row is one change by itself, on code of 223,957 bytes.
 | One-byte numbers for the 66 most called functions | 502 lost | no |
 | `if` for a block that begins with a branch; traps in place; no hints of alignment | 616; 223; 248 | no: too little for rewriting control flow |
 
-Together the first download fell to 247,009 bytes, and the second file from 501 to 482 KB. The build takes about 3 s longer.
+The names of source files were still in the constants, since a function that may panic is passed its caller's place. Leaving those to the second file saves about 2,000 bytes more.
+With all of this, and the client's new code for hints, the first download is 245,184 bytes, and the second file fell from 501 to 483 KB. The build takes about 3 s longer.
 
 ## What is left
 The table of links between the two files takes 2.7 KB, and might take half of that if it were numbered in the new order.
