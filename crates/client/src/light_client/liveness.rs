@@ -37,7 +37,7 @@ impl<D: Platform> LightClientOn<D> {
         let (heard, buffers) = (&AtomicUsize::new(0), &Buffers::default());
         let mut asked = Vec::new();
         let mut checks = Vec::new();
-        loop {
+        let live = loop {
             let now = self.now().steady;
             let is_late = now >= began + patience;
             while asked.len() < checks_max && (is_late || checks.is_empty()) {
@@ -48,15 +48,21 @@ impl<D: Platform> LightClientOn<D> {
                 checks.push(Box::pin(async move { (server, self.call_place(call, heard, buffers).await) }));
             }
             if checks.is_empty() || now >= began + search {
-                return;
+                break None;
             }
             let wake = pin!(self.platform.sleep_until(began + if is_late { search } else { patience }));
             // A proxy in front of a server may know no such path, but it answers 502 and above if the server is down.
             if let Either::Left(((server, Ok(_) | Err(Fault::Refused { status: ..500, .. })), _)) =
                 select(first_to_finish(&mut checks), wake).await
             {
-                return self.client().selector.suggest(server);
+                break Some(server);
             }
+        };
+        let (now, selector) = (self.now().steady, &mut self.client().selector);
+        // Neither the write nor an early copy of it should go to the server that has had the most time to reply.
+        if let Some(&first) = asked.first().filter(|&&first| Some(first) != live) {
+            selector.failed(first, &Fault::Silent, now);
         }
+        live.into_iter().for_each(|server| selector.suggest(server));
     }
 }
