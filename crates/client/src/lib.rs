@@ -45,8 +45,9 @@ pub use native::{
 pub use native::{Environment, Simulator};
 pub use now::Now;
 pub use paging::{KeptReply, Page, PageRequest, PagedQuery, Progress, WantedIds};
-pub use platform::{HintSource, Platform, SharedClient};
+pub use platform::{Platform, SharedClient};
 pub use request::{Call, Delivery, Event, RequestTask, Step, buffers::Body};
+pub use selector::HintSource;
 pub use subscription::{Change, Subscription};
 pub use trust::{
     client::{Client, Limits},

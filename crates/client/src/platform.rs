@@ -1,6 +1,6 @@
 //! What a phone needs of the machine that it runs on.
 
-use crate::{Call, Client, Delivery, Error, Fault, Now};
+use crate::{Call, Client, Delivery, Error, Fault, HintSource, Now};
 use std::{sync::atomic::AtomicUsize, time::Duration};
 use troth_model::Checked;
 
@@ -39,14 +39,6 @@ pub trait Platform {
     /// Keeps [`Client::experience`], if it has anywhere to. Failing to is no error.
     /// It must be written before the next [`Self::at_home`] acts, since checking a reply may be the last thing a run does.
     fn keep_experience(&self, experience: impl FnOnce() -> Vec<u8>);
-}
-
-/// How to ask a publisher which servers are down.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HintSource {
-    Datagram,
-    /// Its newest `network.json`.
-    File,
 }
 
 /// One [`Client`] for requests that overlap. It is never held while they wait.

@@ -7,7 +7,7 @@
 mod budget;
 mod stored;
 
-use crate::{Fault, HintSource, reaction::Cause};
+use crate::{Fault, reaction::Cause};
 use budget::HedgeBudget;
 use std::time::Duration;
 
@@ -31,6 +31,14 @@ const OPEN_FOR: Duration = Duration::from_secs(60);
 const HINT_LIFE_MAX: Duration = Duration::from_secs(300);
 /// For each [`HintSource`]. A publisher has a new hint every second, but its file takes a connection.
 const HINT_FETCH_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
+
+/// How to ask a publisher which servers are down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HintSource {
+    Datagram,
+    /// Its newest `network.json`.
+    File,
+}
 
 /// All times are by the monotonic clock.
 #[derive(Debug)]
