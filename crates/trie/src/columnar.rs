@@ -16,6 +16,7 @@
 
 mod assembly;
 mod bits;
+pub mod blocks;
 mod columns;
 mod integers;
 mod strings;
@@ -123,17 +124,26 @@ fn by_columns(shape: &Shape, image: &[u8]) -> Result<Vec<u8>, Malformed> {
     let mut items = run::read(reader.bytes()?)?;
     let pages = items.iter().enumerate().filter(|(_, item)| item.page_rows > 0);
     let mut groups = Vec::from_iter(pages.map(|(row, item)| (row..row + usize::from(item.page_rows), item.page_seal)));
-    let (base_rows, page_count) = (items.len(), groups.len());
+    let base_rows = items.len();
     let base_seal = if reader.0.is_empty() { &[] } else { reader.bytes()? };
     items.extend_from_slice(&run::read(reader.0)?);
     groups.push((base_rows..items.len(), base_seal));
     if items.is_empty() || groups.iter().any(|(rows, _)| rows.len() > GROUP_ROWS_MAX) {
         return Err(MALFORMED);
     }
+    write(shape, &items, &groups, image.len())
+}
 
+/// The first form of `items`. Each of the `groups` has its rows and its seal, and the last one is the tail.
+fn write(
+    shape: &Shape,
+    items: &[Item],
+    groups: &[(Range<usize>, &[u8])],
+    image_bytes: usize,
+) -> Result<Vec<u8>, Malformed> {
     let filled = groups.iter().map(|(rows, _)| rows.clone()).filter(|rows| !rows.is_empty());
     let mut streams = Vec::from_iter(filled.map(|rows| (rows, BitWriter::default())));
-    let fields = Fields::of(shape, &items, &Vec::from_iter(streams.iter().map(|(rows, _)| rows.start)))?;
+    let fields = Fields::of(shape, items, &Vec::from_iter(streams.iter().map(|(rows, _)| rows.start)))?;
     let (mut codes, mut varying) = (Vec::new(), vec![0]);
     for (field, values) in fields.values.iter().enumerate().skip(1) {
         integers::encode(&fields.values[..=field], &varying, &mut streams, &mut codes);
@@ -144,8 +154,8 @@ fn by_columns(shape: &Shape, image: &[u8]) -> Result<Vec<u8>, Malformed> {
     let streams = Vec::from_iter(streams.into_iter().map(|(_, stream)| stream.finish()));
 
     let mut packed = vec![COLUMNS];
-    wire::put_varint(&mut packed, image.len() as u64);
-    wire::put_varint(&mut packed, page_count as u64);
+    wire::put_varint(&mut packed, image_bytes as u64);
+    wire::put_varint(&mut packed, groups.len() as u64 - 1);
     for (number, (rows, seal)) in groups.iter().enumerate() {
         let fork = items.get(rows.start).map_or(0, |first| first.fork);
         for field in [rows.len(), fork.into(), streams.get(number).map_or(0, Vec::len)] {
@@ -159,7 +169,13 @@ fn by_columns(shape: &Shape, image: &[u8]) -> Result<Vec<u8>, Malformed> {
 }
 
 impl Columnar {
-    fn read(mut bytes: Vec<u8>) -> Result<Self, Malformed> {
+    fn read(bytes: Vec<u8>) -> Result<Self, Malformed> {
+        let has_seals = |image: &Self| image.pages.iter().all(|page| page.seal.len() > HASH_BYTES);
+        Some(Self::read_rows(bytes)?).filter(has_seals).ok_or(MALFORMED)
+    }
+
+    /// Reads the first form, whose pages need not have seals.
+    fn read_rows(mut bytes: Vec<u8>) -> Result<Self, Malformed> {
         let mut reader = Reader(&bytes[1..]);
         let image_bytes = at_most(&mut reader, IMAGE_BYTES_MAX)?;
         let page_count = at_most(&mut reader, ROWS_MAX)?;
@@ -194,7 +210,7 @@ impl Columnar {
         let tail = pages.pop().expect("the last group is the tail");
         let is_whole = rows.end <= ROWS_MAX
             && tail.values.end == bytes.len()
-            && pages.iter().all(|page| !page.rows.is_empty() && page.seal.len() > HASH_BYTES)
+            && pages.iter().all(|page| !page.rows.is_empty())
             && (tail.seal.is_empty() || tail.seal.len() > HASH_BYTES)
             && strings.iter().map(Strings::memory_bytes).sum::<usize>() <= IMAGE_BYTES_MAX;
         bytes.extend([0; PADDING_BYTES]);

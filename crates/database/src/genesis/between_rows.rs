@@ -20,6 +20,7 @@ use troth_model::{
     ColumnId, RuleKind, Table, TableId, Version,
     row::{self, Cells},
 };
+use troth_trie::Shape;
 
 /// What a set or a list takes for each byte string, apart from its bytes.
 const ENTRY_BYTES: usize = 64;
@@ -40,7 +41,8 @@ impl Sample {
         Self { columns, seen: HashSet::new(), seen_bytes: 0, rows: Spill::default() }
     }
 
-    pub fn add(&mut self, table: &Table, rows: &[&[u8]], to: Destination, bytes_max: usize) -> io::Result<()> {
+    /// `shape` is that of any of the table's tries.
+    pub fn add(&mut self, shape: &Shape, rows: &[&[u8]], to: Destination, bytes_max: usize) -> io::Result<()> {
         let Some(columns) = &self.columns else { return Ok(()) };
         let mut new = Vec::new();
         for &bytes in rows {
@@ -48,7 +50,7 @@ impl Sample {
                 self.seen.clear();
                 self.seen_bytes = 0;
             }
-            let row = row::decode(table, bytes).unwrap_or_default();
+            let row = row::decode(&shape.table, bytes).unwrap_or_default();
             let combination = row::encode(&columns.iter().map(|&column| row::cell(&row, column)).collect::<Cells>());
             let combination_bytes = combination.len() + ENTRY_BYTES;
             if self.seen.insert(combination) {
@@ -56,7 +58,7 @@ impl Sample {
                 new.push(bytes);
             }
         }
-        self.rows.add_run(&new, to)
+        self.rows.add_run(shape, &new, to)
     }
 
     pub fn check(mut self, state: &State, id: TableId, chunk_bytes: usize) -> Result<(), StateBuilderError> {

@@ -112,9 +112,10 @@ impl Batch {
             })
         };
         let sample = || {
-            let tables = schema.catalogue.tables().iter().zip(&rows).filter(|_| self.needs_checks);
+            let tables = (0..).map(TableId).zip(&rows).filter(|_| self.needs_checks);
             tables.zip(&mut runs.samples).try_for_each(|((table, rows), sample)| {
-                sample.add(table, &rows[Era::Live as usize], to, sizes.chunk_bytes)
+                let shape = &schema.shapes[schema.trie_number(table, 0, Era::Live)];
+                sample.add(shape, &rows[Era::Live as usize], to, sizes.chunk_bytes)
             })
         };
         let (sorted, sampled) = rayon::join(sort, sample);

@@ -1,13 +1,14 @@
-//! Rows that wait on disk, in *runs* of compressed blocks. A run gives its space back as it is read, so a load needs
-//! little more room than its result.
+//! Rows that wait on disk, in *runs* of blocks. They are stored by columns, as the tries will store them, and a run gives
+//! its space back as it is read. So a load needs little more room than its result.
 
 use rayon::prelude::*;
 use std::{fs::File, io, os::unix::fs::FileExt, path::Path, vec};
 use troth_model::wire::{self, Reader};
+use troth_trie::Shape;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Giving space back is a slow call, so a run does it only after reading this much.
-const RELEASE_BYTES: u64 = 1 << 20;
+const RELEASE_BYTES: u64 = 512 << 10;
 
 /// Runs in one nameless file, and perhaps a last one in memory.
 #[derive(Default)]
@@ -33,15 +34,16 @@ pub struct Destination<'a> {
 }
 
 impl Spill {
-    pub fn add_run(&mut self, rows: &[&[u8]], to: Destination) -> io::Result<()> {
-        let blocks = split(rows, to.block_bytes).into_par_iter().map(pack);
+    /// The `rows` are of the table of `shape`.
+    pub fn add_run(&mut self, shape: &Shape, rows: &[&[u8]], to: Destination) -> io::Result<()> {
+        let blocks = split(rows, to.block_bytes).into_par_iter();
         let run = match to.folder {
             _ if rows.is_empty() => return Ok(()),
-            None => blocks.map(Block::Memory).collect(),
-            Some(folder) => self.write(
-                blocks.map(|block| lz4::block::compress(&block, None, true)).collect::<io::Result<_>>()?,
-                folder,
-            )?,
+            None => blocks.map(concatenate).map(Block::Memory).collect(),
+            Some(folder) => {
+                let packed = blocks.map(|rows| troth_trie::pack_rows(shape, rows)).collect::<Option<_>>();
+                self.write(packed.ok_or(io::ErrorKind::OutOfMemory)?, folder)?
+            }
         };
         self.runs.push(run);
         Ok(())
@@ -79,7 +81,7 @@ fn split<'r, 'a>(rows: &'r [&'a [u8]], block_bytes: usize) -> Vec<&'r [&'a [u8]]
     rows.split_inclusive(is_full).collect()
 }
 
-fn pack(rows: &[&[u8]]) -> Vec<u8> {
+fn concatenate(rows: &[&[u8]]) -> Vec<u8> {
     let mut block = Vec::with_capacity(rows.iter().map(|row| row.len() + 3).sum());
     rows.iter().for_each(|row| wire::put_bytes(&mut block, row));
     block
@@ -130,7 +132,7 @@ impl Run<'_> {
             hints::release(file, start, end - start);
             self.kept = None;
         }
-        lz4::block::decompress(&bytes, None)
+        troth_trie::unpack_rows(&bytes).map_err(io::Error::other)
     }
 }
 
@@ -166,12 +168,17 @@ mod hints {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::schema::Schema;
     use rand::RngExt;
+    use troth_model::{Catalogue, Cell, Era, row, system::keys};
 
-    fn spill_of(rows: &[[u8; 32]], folder: &Path) -> Spill {
+    /// The rows need not be sound ones of their table, which is that of the keys.
+    fn spill_of(rows: &[impl AsRef<[u8]>], folder: &Path) -> Spill {
+        let schema = Schema::new(Catalogue::new(Vec::new())).unwrap();
+        let shape = &schema.shapes[schema.trie_number(keys::TABLE, 0, Era::Live)];
         let mut spill = Spill::default();
-        let rows = Vec::from_iter(rows.iter().map(|row| &row[..]));
-        spill.add_run(&rows, Destination { folder: Some(folder), block_bytes: 16 << 10 }).unwrap();
+        let rows = Vec::from_iter(rows.iter().map(AsRef::as_ref));
+        spill.add_run(shape, &rows, Destination { folder: Some(folder), block_bytes: 16 << 10 }).unwrap();
         spill
     }
 
@@ -189,6 +196,24 @@ mod tests {
             assert_eq!(run.next_row().unwrap(), Some(&row[..]));
         }
         assert!(file.metadata().unwrap().blocks() < whole / 2);
+    }
+
+    #[test]
+    fn rows_take_about_their_entropy_and_come_back_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        // Each row holds 10 random bits.
+        let row_of = |number: i64| {
+            let member = (1 << 40) + rand::rng().random_range(0..1024);
+            row::encode(&[Cell::Int(number << 16), Cell::Null, Cell::Bytes(&[7; 32]), Cell::Int(member)])
+        };
+        let rows = Vec::from_iter((0..20_001).map(row_of));
+        let mut spill = spill_of(&rows, folder.path());
+        assert!(spill.file_bytes < 3 * rows.len() as u64, "{} bytes", spill.file_bytes);
+        let mut run = spill.take_runs().remove(0);
+        for row in &rows {
+            assert_eq!(run.next_row().unwrap(), Some(&row[..]));
+        }
+        assert_eq!(run.next_row().unwrap(), None);
     }
 
     #[test]
