@@ -170,11 +170,11 @@ mod tests {
     use super::*;
     use crate::schema::Schema;
     use rand::RngExt;
-    use troth_model::{Catalogue, Cell, Era, row, system::keys};
+    use troth_model::{Catalogue, Cell, Era, row, system, system::keys};
 
     /// The rows need not be sound ones of their table, which is that of the keys.
     fn spill_of(rows: &[impl AsRef<[u8]>], folder: &Path) -> Spill {
-        let schema = Schema::new(Catalogue::new(Vec::new())).unwrap();
+        let schema = Schema::new(Catalogue::new(system::tables())).unwrap();
         let shape = &schema.shapes[schema.trie_number(keys::TABLE, 0, Era::Live)];
         let mut spill = Spill::default();
         let rows = Vec::from_iter(rows.iter().map(AsRef::as_ref));
