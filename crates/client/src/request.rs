@@ -496,25 +496,34 @@ impl<Q: Question> RequestTask<Q> {
             self.schedule.rest(owed_at.or_else(|| pauses.min()));
             return None;
         };
-        let server = self.follow_retry_slots(server, client, now)?;
+        let Some(server) = self.follow_retry_slots(server, &place, client, now) else {
+            self.schedule.rest(Some(now.steady + slotted_retries::left(now.wall)));
+            return None;
+        };
         Some(self.call_server(client, now, server, false))
     }
 
     /// Returns whom to call in place of `best`, or `None` if the request is to rest until the next slot of the [`slotted_retries`].
-    fn follow_retry_slots(&mut self, best: usize, client: &Client, now: Now) -> Option<usize> {
+    fn follow_retry_slots(
+        &self,
+        best: usize,
+        place: &dyn Fn(usize) -> Option<(u32, u32)>,
+        client: &Client,
+        now: Now,
+    ) -> Option<usize> {
+        let (unasked, servers) = (self.unasked(client), client.selector.servers());
         let attempt = |server| self.attempts.iter().find(|attempt| attempt.server == server);
         let is_in_reach = attempt(best).is_some_and(|attempt| !matches!(attempt.fault, Some(Fault::Silent)));
-        if is_in_reach || !self.schedule.uses_retry_slots(self.unasked(client), now.steady) {
-            return Some(best);
+        if !is_in_reach && self.schedule.uses_retry_slots(unasked, now.steady) {
+            let server = slotted_retries::server(servers, now.wall, 0);
+            let has_had_slot =
+                attempt(server).is_some_and(|attempt| now.steady < attempt.called_at + slotted_retries::SLOT);
+            self.tries(server, now).and(self.turn_of(server).rank(false)).filter(|_| !has_had_slot).map(|_| server)
+        } else if self.schedule.yields_to_first_calls(unasked, now.steady) {
+            slotted_retries::servers_for_refused(servers, now.wall).find(|&server| place(server) == place(best))
+        } else {
+            Some(best)
         }
-        let (server, left) = slotted_retries::slot(client.selector.servers(), now.wall);
-        let has_had_slot =
-            attempt(server).is_some_and(|attempt| now.steady < attempt.called_at + slotted_retries::SLOT);
-        if !has_had_slot && self.tries(server, now).and(self.turn_of(server).rank(false)).is_some() {
-            return Some(server);
-        }
-        self.schedule.rest(Some(now.steady + left));
-        None
     }
 
     fn call_server(&mut self, client: &mut Client, now: Now, server: usize, is_probe: bool) -> Call {

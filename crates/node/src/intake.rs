@@ -75,6 +75,11 @@ impl Intake {
         self.mempool.len()
     }
 
+    /// See [`Mempool::review_ration`].
+    pub fn review_ration(&self, afforded: Option<f64>) {
+        self.mempool.review_ration(afforded);
+    }
+
     pub(crate) fn is_congested(&self) -> bool {
         self.mempool.is_congested()
     }

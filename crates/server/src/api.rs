@@ -21,13 +21,15 @@ use axum::{
     body::{Body, Bytes},
     extract::{RawQuery, State},
     http::Method,
-    response::IntoResponse,
 };
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use std::{
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use strum::VariantArray;
@@ -55,6 +57,7 @@ use crate::{
             fair_queue::{Class, Source},
             link_throttle::LinkThrottle,
             packet_loss::Segments,
+            policy::WRITES_PER_CPU_SECOND,
             start_throttle::StartThrottle,
         },
         connections,
@@ -208,13 +211,24 @@ pub fn serve(listener: Listener, threads: Handles, meter: Meter, endpoints: Endp
     let is_catching_up = move || states.holds_back_crowd(std::time::Instant::now());
     let status = service.status.clone();
     let link_throttle = LinkThrottle::new(move || status.link_is_full()).confirmed_by(Segments::total);
-    let status = service.status.clone();
+    let (status, has_paused) = (service.status.clone(), Arc::new(AtomicBool::new(false)));
+    let note_pause = has_paused.clone();
     let listener = listener
         .with_throttle(StartThrottle::new(is_catching_up))
         .with_link_throttle(link_throttle)
-        .on_pause(move || status.note_overload());
-    let status = service.status.clone();
-    threads.io_threads[0].spawn(spare_core::watch(move |has_one| status.note_spare_core(has_one)));
+        .on_pause(move || {
+            if !troth_client::is_off("spacing") {
+                status.note_overload();
+            }
+            note_pause.store(true, Relaxed);
+        });
+    let (status, intake, is_validator) = (service.status.clone(), service.intake.clone(), endpoints.validator.is_some());
+    let per_s: f64 = std::env::var("TROTH_WRITES").map_or(WRITES_PER_CPU_SECOND, |v| v.parse().unwrap());
+    threads.io_threads[0].spawn(spare_core::watch(move |has_one, used| {
+        status.note_spare_core(has_one);
+        let is_overloaded = has_paused.swap(false, Relaxed) && is_validator && !troth_client::is_off("ration");
+        intake.review_ration(is_overloaded.then_some(used.as_secs_f64() * per_s));
+    }));
     let sockets = if endpoints.validator.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let api = Api::new(endpoints, &threads, sockets, meter, acceptor);
     let (table, validators) = (api.table.clone(), api.validators.clone());
@@ -246,8 +260,7 @@ fn handler(api: Arc<Api>) -> Handler {
                     .boxed()
             }
             (&Method::POST, "/v1/time") => {
-                let reading = followers::time(State(api.clone()), flags(), request.body.into());
-                async { Response::collect(reading.await.into_response()).await }.boxed()
+                followers::time_directly(&api, request.target.query(), &request.body).boxed()
             }
             _ => request.route(router.clone()).boxed(),
         };

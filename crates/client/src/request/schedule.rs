@@ -74,6 +74,8 @@ pub(super) struct CallSchedule {
     is_link_full: bool,
     /// How many attempts to connect have got no answer at all, as when a full link or its server drops them.
     ignored: u32,
+    /// Whether it has been refused in an overload.
+    is_crowded_out: bool,
     late_at: Duration,
     /// Whether the latest call is late, and no hedge was allowed.
     is_hedge_held_back: bool,
@@ -124,6 +126,7 @@ impl CallSchedule {
             owed_on_full_link_at: now,
             is_link_full: false,
             ignored: 0,
+            is_crowded_out: false,
             late_at: now,
             is_hedge_held_back: false,
             first_late_at: now,
@@ -205,6 +208,17 @@ impl CallSchedule {
             && (unasked == 0 || now + TURN + LAST_TURN * unasked as u32 <= self.turns_end)
     }
 
+    /// Whether it is a query that an overload has kept out for half of its first round, and is still within that round.
+    fn is_retrying_late(&self, now: Duration) -> bool {
+        !crate::is_off("rota") && self.is_crowded_out && now < self.turns_end && self.turns_end - now <= now.saturating_sub(self.began)
+    }
+
+    /// Whether its next call must wait for a slot. It never waits for so long that a call could be left unmade.
+    pub fn yields_to_first_calls(&self, unasked: usize, now: Duration) -> bool {
+        let to_come = unasked as u32 + self.second_calls.saturating_sub(1);
+        self.is_retrying_late(now) && now + TURN + LAST_TURN * to_come < self.turns_end
+    }
+
     pub fn is_late(&self, took: Duration) -> bool {
         took > self.patience
     }
@@ -212,7 +226,7 @@ impl CallSchedule {
     /// [`Call::has_low_priority`] for the latest call. Few clients wait beyond the first round, and those must get through in the end.
     pub fn has_low_priority(&self, is_hedge: bool, now: Duration) -> bool {
         let is_late_retry = self.calls > EARLY_CALLS && now.saturating_sub(self.began) < FIRST_ROUND;
-        !self.is_write && !self.is_bulk && (is_hedge || is_late_retry)
+        !crate::is_off("mark") && !self.is_write && !self.is_bulk && (is_hedge || is_late_retry)
     }
 
     pub fn is_hedge(&self, now: Duration) -> bool {
@@ -295,7 +309,9 @@ impl CallSchedule {
         let last_turns = if self.upload.is_zero() { 2 } else { 4 };
         let to_come = unasked as u32 + self.second_calls;
         let share = self.turns_end.saturating_sub(now) / (to_come + last_turns);
-        if self.uses_retry_slots(unasked, now) {
+        if self.is_retrying_late(now) && to_come == 1 && unasked == 0 {
+            (self.turns_end - now).saturating_sub(TURN + LAST_TURN).max(BACKOFF_MIN)
+        } else if self.uses_retry_slots(unasked, now) || to_come > 0 && self.yields_to_first_calls(unasked, now) {
             // A whole slot could miss the next one.
             slotted_retries::SLOT / 2
         } else if unasked > 0 {
@@ -332,6 +348,7 @@ impl CallSchedule {
         self.second_calls += u32::from(was_hedge && was_lost && !self.is_bulk);
         let is_small = !self.is_bulk && self.upload.is_zero();
         self.ignored += u32::from(is_small && cause == Cause::Silence && selector.budget.suspects_full_link());
+        self.is_crowded_out |= cause == Cause::Load && self.is_plain_query() && selector.is_overloaded(now);
         // A server puts a write ahead of the crowd, but only once it has a connection.
         let is_write_shut_out = self.is_write && matches!(fault, Fault::NotConnected(_) | Fault::Dropped);
         // Such a refusal has cost its server a handshake, so fewer are followed up at once.

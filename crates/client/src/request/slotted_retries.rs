@@ -15,9 +15,22 @@ const SLOT_MS: u64 = 1000;
 /// Neighbours in the list tend to share a site, and to stamp for each other. So a slot's server is this far from the last one.
 const STRIDE: u64 = 5;
 
-/// The server whose slot it is `now`, and how long that slot still lasts.
-pub(super) fn slot(servers: usize, now: Timestamp) -> (usize, Duration) {
+/// A refused query has only half of its time left, so it goes through all servers in so many slots.
+const REFUSED_LAP_SLOTS: usize = 6;
+
+/// The server whose slot it is so many slots `later` than `now`.
+pub(super) fn server(servers: usize, now: Timestamp, later: usize) -> usize {
     let servers = servers as u64;
     let stride = if servers.is_multiple_of(STRIDE) { 1 } else { STRIDE };
-    ((now.0 / SLOT_MS * stride % servers) as usize, Duration::from_millis(SLOT_MS - now.0 % SLOT_MS))
+    ((now.0 / SLOT_MS + later as u64) * stride % servers) as usize
+}
+
+/// The servers that a refused query may call `now`, which are about a sixth of all.
+pub(super) fn servers_for_refused(servers: usize, now: Timestamp) -> impl Iterator<Item = usize> {
+    (0..servers.div_ceil(REFUSED_LAP_SLOTS)).map(move |lap| server(servers, now, lap * REFUSED_LAP_SLOTS))
+}
+
+/// How long the slot of `now` still lasts.
+pub(super) fn left(now: Timestamp) -> Duration {
+    Duration::from_millis(SLOT_MS - now.0 % SLOT_MS)
 }

@@ -290,3 +290,15 @@ fn a_chain_that_is_slow_everywhere_costs_no_further_calls() {
     println!("{calls:.3} calls");
     assert!(calls < 1.03 && meets_targets(waits(&records, 10..40)));
 }
+
+#[test]
+fn explore() {
+    let shedding = if crate::is_off("mark") { Shedding::Refuse } else { Shedding::IgnoreRetries };
+    let case: f64 = std::env::var("CASE").unwrap().parse().unwrap();
+    let load = |second| if case < 1.0 { usual_load(second).min(case) } else if (10..40).contains(&second) { case } else { usual_load(second) };
+    let conduct = |_, second| if case < 1.0 && (10..40).contains(&second) { Dead } else { Honest };
+    let records = Scenario { seconds: 75, load: &load, conduct: &conduct, shedding, ..usual() }.run();
+    let failed = |range| due_in(&records, range).filter(|record| record.answer.is_none()).count();
+    let most = records.iter().map(|record| record.calls).max().unwrap();
+    println!("RESULT {case}: good {:.2} rec {} fail {}/{}/{} calls {most}", goodput(&records, 20..40), recovery_seconds(&records, 40), failed(22..40), failed(40..42), failed(42..75));
+}

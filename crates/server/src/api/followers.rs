@@ -4,23 +4,26 @@ use axum::{
     Extension,
     body::Body,
     extract::{RawQuery, State},
-    http::header::CACHE_CONTROL,
+    http::{HeaderName, HeaderValue, header::CACHE_CONTROL},
     response::IntoResponse,
 };
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 use tokio::{
     sync::oneshot,
     time::{Instant, sleep, timeout},
 };
 use troth_client::WIRE_VERSION_HEADER;
-use troth_model::{EpochProof, Hash, Height, Malformed, WIRE_VERSION, wire};
+use troth_model::{EpochProof, Hash, Height, Malformed, TimeReading, WIRE_VERSION, wire};
 use utoipa::ToSchema;
 
 use super::{
     Admission, Api, Refused, has_flag,
     openapi::{BINARY, Binary},
 };
-use crate::transport::admission::policy::CHEAP_PAGES;
+use crate::transport::{admission::policy::CHEAP_PAGES, routing::Response};
 use troth_node::{Refusal, feed::Excerpt};
 
 /// These replies answer requests that name no version, and their bodies do not start with one.
@@ -140,9 +143,35 @@ pub async fn time(
 ) -> Result<impl IntoResponse, Refused> {
     let bytes_max = size_of::<Hash>();
     let body = axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))?;
+    Ok((VERSIONED, wire::encode(&begin_reading(&api, flags.as_deref(), &body)?.await?)))
+}
+
+/// The same without the router's types. In an appeal there is one such request for each query.
+pub fn time_directly(api: &Api, flags: Option<&str>, body: &[u8]) -> impl Future<Output = Response> + use<> {
+    static VERSION: LazyLock<HeaderValue> =
+        LazyLock::new(|| HeaderValue::from_static(WIRE_VERSION.to_string().leak()));
+    let reading = begin_reading(api, flags, body);
+    async move {
+        let reading = async { reading?.await }.await;
+        let mut response = Response::binary(reading.map(|reading| wire::encode(&reading)).map_err(Refused)).await;
+        if response.status.is_success() {
+            response.headers.push((const { HeaderName::from_static(WIRE_VERSION_HEADER) }, VERSION.clone()));
+        }
+        response
+    }
+}
+
+fn begin_reading(
+    api: &Api,
+    flags: Option<&str>,
+    body: &[u8],
+) -> Result<impl Future<Output = Result<TimeReading, Refusal>> + use<>, Refusal> {
+    if body.len() > size_of::<Hash>() {
+        return Err(Refusal::TooLarge(size_of::<Hash>()));
+    }
     api.service.states.newest()?;
-    let leaf = wire::decode(&body, bytes_max, "root of a batch")?;
-    Ok((VERSIONED, wire::encode(&api.service.readings.stamp(leaf, has_flag(flags.as_deref(), "strict")).await?)))
+    let leaf = wire::decode(body, size_of::<Hash>(), "root of a batch")?;
+    Ok(api.service.readings.stamp(leaf, has_flag(flags, "strict")))
 }
 
 /// Name a height at which a validator can begin after a state sync
