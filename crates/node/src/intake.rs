@@ -76,8 +76,8 @@ impl Intake {
     }
 
     /// See [`Mempool::review_ration`].
-    pub fn review_ration(&self, afforded: Option<f64>) {
-        self.mempool.review_ration(afforded);
+    pub fn review_ration(&self, share: f64, is_overloaded: bool) {
+        self.mempool.review_ration(share, is_overloaded);
     }
 
     pub(crate) fn is_congested(&self) -> bool {

@@ -26,10 +26,7 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use std::{
     pin::{Pin, pin},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 use strum::VariantArray;
@@ -211,8 +208,7 @@ pub fn serve(listener: Listener, threads: Handles, meter: Meter, endpoints: Endp
     let is_catching_up = move || states.holds_back_crowd(std::time::Instant::now());
     let status = service.status.clone();
     let link_throttle = LinkThrottle::new(move || status.link_is_full()).confirmed_by(Segments::total);
-    let (status, has_paused) = (service.status.clone(), Arc::new(AtomicBool::new(false)));
-    let note_pause = has_paused.clone();
+    let status = service.status.clone();
     let listener = listener
         .with_throttle(StartThrottle::new(is_catching_up))
         .with_link_throttle(link_throttle)
@@ -220,18 +216,19 @@ pub fn serve(listener: Listener, threads: Handles, meter: Meter, endpoints: Endp
             if !troth_client::is_off("spacing") {
                 status.note_overload();
             }
-            note_pause.store(true, Relaxed);
         });
     let (status, intake, is_validator) = (service.status.clone(), service.intake.clone(), endpoints.validator.is_some());
-    let per_s: f64 = std::env::var("TROTH_WRITES").map_or(WRITES_PER_CPU_SECOND, |v| v.parse().unwrap());
-    threads.io_threads[0].spawn(spare_core::watch(move |has_one, used| {
-        status.note_spare_core(has_one);
-        let is_overloaded = has_paused.swap(false, Relaxed) && is_validator && !troth_client::is_off("ration");
-        intake.review_ration(is_overloaded.then_some(used.as_secs_f64() * per_s));
-    }));
     let sockets = if endpoints.validator.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let api = Api::new(endpoints, &threads, sockets, meter, acceptor);
     let (table, validators) = (api.table.clone(), api.validators.clone());
+    let per_s: f64 = std::env::var("TROTH_WRITES").map_or(WRITES_PER_CPU_SECOND, |v| v.parse().unwrap());
+    let (counts, mut refusals) = (table.clone(), 0);
+    threads.io_threads[0].spawn(spare_core::watch(move |has_one, used| {
+        status.note_spare_core(has_one);
+        let ConnectionCounts { refused, paused_ms, .. } = counts.counts();
+        let is_overloaded = std::mem::replace(&mut refusals, refused + paused_ms) != refusals && is_validator && !troth_client::is_off("ration");
+        intake.review_ration(used.as_secs_f64() * per_s, is_overloaded);
+    }));
     metrics::declare_refusals(problem::Code::VARIANTS);
     health::note_serving(&api);
     let readings = api.service.readings.clone();

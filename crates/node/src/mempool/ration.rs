@@ -7,29 +7,30 @@
 //! A lane that has used up its ration counts as backed up. Its refusals then carry the [notes](super::backlog_notes) that end a
 //! write at once. A write that merely waited would go to every server, and would still be there when the surge is over.
 
+use std::mem::{replace, take};
+
 use super::{Lane, Mempool};
 
 /// What a lane may send at once, however small the ration is.
 const BURST: f64 = 8.0;
 /// In writes for each tick.
 const RATION_MIN: f64 = 0.1;
-/// The most by which one review lowers the ration, and what it adds while the server has room.
-const DECREASE: f64 = 0.5;
+/// The most by which one review changes the ration, and what it adds while the server has room for more than its share.
+const STEP_MAX: f64 = 1.5;
 const INCREASE: f64 = 1.05;
-/// A stall leaves a burst of writes, which must be taken whole. So rationing begins only after so many reviews in a row.
-const REVIEWS_TO_BEGIN: u32 = 3;
-/// It ends after so many in which no lane has used up its ration.
+/// Writes come in bursts. So rationing begins by their excess over several reviews, each of which counts this much less than the next.
+const FADING: f64 = 0.75;
+/// It ends after so many reviews in which no lane has used up its ration.
 const REVIEWS_TO_END: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Rationing {
     /// The writes that each lane may send in a tick.
     ration: Option<f64>,
-    /// How many reviews in a row have spoken for beginning, or for ending.
-    reviews: u32,
+    excess: f64,
+    reviews_left: u32,
     ticks: u32,
     arrived: u64,
-    was_binding: bool,
 }
 
 /// What one lane has sent to this server.
@@ -55,7 +56,7 @@ impl Rationing {
         self.ticks += 1;
         for lane in lanes {
             if self.is_used_up(&lane.sent) {
-                self.was_binding = true;
+                self.reviews_left = REVIEWS_TO_END;
                 lane.backlog.note_too_long();
             }
             lane.sent.beyond_ration = self.ration.map_or(0.0, |ration| (lane.sent.beyond_ration - ration).max(0.0));
@@ -64,24 +65,17 @@ impl Rationing {
 }
 
 impl Mempool {
-    /// Call it about twice a second. An overloaded server says how many writes it could have `afforded` since the last call.
-    pub fn review_ration(&self, afforded: Option<f64>) {
+    /// Call it about twice a second, with the writes that would have taken their whole share of the time since the last call.
+    pub fn review_ration(&self, share: f64, is_overloaded: bool) {
         let queue = &mut *self.0.lock();
-        let Rationing { ration, reviews, ticks, arrived, was_binding } = &mut queue.rationing;
-        let writes = (queue.arrived - std::mem::replace(arrived, queue.arrived)) as f64;
-        let busiest = queue.lanes.values_mut().map(|lane| std::mem::take(&mut lane.sent.since_review)).max();
-        let busiest = f64::from(busiest.unwrap_or(0)) / f64::from(std::mem::take(ticks).max(1));
-        let excess = afforded.filter(|&afforded| writes > afforded).map(|afforded| DECREASE.max(afforded / writes));
-        let is_for_change = if ration.is_some() { !std::mem::take(was_binding) } else { excess.is_some() };
-        *reviews = if is_for_change { *reviews + 1 } else { 0 };
-        let next = match *ration {
-            None => (*reviews >= REVIEWS_TO_BEGIN).then_some(busiest),
-            Some(_) if *reviews >= REVIEWS_TO_END && excess.is_none() => None,
-            Some(ration) => Some(ration),
-        };
-        if next.is_some() != ration.is_some() {
-            *reviews = 0;
-        }
-        *ration = next.map(|next| RATION_MIN.max(next * excess.unwrap_or(INCREASE)));
+        let Rationing { ration, excess, reviews_left, ticks, arrived } = &mut queue.rationing;
+        let writes = (queue.arrived - replace(arrived, queue.arrived)) as f64;
+        let busiest = queue.lanes.values_mut().map(|lane| take(&mut lane.sent.since_review)).max().unwrap_or(0);
+        let busiest = f64::from(busiest) / f64::from(take(ticks).max(1));
+        *excess = FADING * *excess + writes - share;
+        let is_surge = is_overloaded && *excess > 0.0 && writes > share;
+        *reviews_left = if is_surge { REVIEWS_TO_END } else { reviews_left.saturating_sub(1) };
+        let step = (share / writes.max(1.0)).powi(2).clamp(if is_overloaded { 1.0 / STEP_MAX } else { INCREASE }, STEP_MAX);
+        *ration = (*reviews_left > 0).then(|| RATION_MIN.max(ration.unwrap_or(busiest / 2.0) * step));
     }
 }

@@ -12,7 +12,7 @@ const UNUSED_TO_BEGIN: f64 = 1.1;
 const UNUSED_TO_END: f64 = 0.8;
 
 /// Tells `note` the verdict twice a second for ever, and how much processor time the process has used meanwhile.
-pub async fn watch(note: impl Fn(bool, Duration)) {
+pub async fn watch(mut note: impl FnMut(bool, Duration)) {
     let cores = available_parallelism().map_or(1, usize::from) as f64;
     let mut is_spare = false;
     loop {
