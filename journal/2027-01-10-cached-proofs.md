@@ -109,3 +109,25 @@ This is scaled from the runs at 36,000 and from that of mirrors alone, and is no
 | From mirrors alone | 110 | | 43 Gbit/s |
 
 The mirror takes about 72 µs for each query, although it proves only one hot query in many. Every query still costs it one HTTP request for the reading, and one in ten a whole query for the descent. To reach 35 µs, something at the cache would have to batch the nonces, as a mirror does.
+
+## Where the time goes
+
+This is one `perf record` of `scripts/appeal` at 5,000 queries and 500 rows a second, with the `daily` build on a crowded Xeon. Each figure is in µs for a query. The floors are *computed* from the parts that no design here avoids.
+
+| Part | Measured | Floor |
+|---|--:|--:|
+| The mirror's sockets: one request and its reply for each query | 18 | 18 |
+| Its HTTP, admission and readings | 17 | 3 |
+| Its proofs, for misses and descents | 7 | 7 |
+| The validators' proofs and TLS, for the 3% of queries that are private | 18 | 18 |
+| Batches of readings and attestations, which cost the same at any rate, and the rest | about 100 | 4 at 100,000 a second |
+| **Ours, beyond the writes alone** | **163** | **50** |
+| The writes and the idle chain | 210 | |
+| nginx, of which 14 open and read its files | 156 | |
+| The load, of which 79 are in its HTTP connections and 26 check cached replies | 357 | |
+
+**So on this machine 35 µs is below the floor,** unless something at the cache batches nonces. And no part is large: 100,000 a second do not fit beside the load on 32 cores.
+A call for a reading now passes the router's types by, and nginx neither passes a visitor's headers on nor opens a file for each hit. What these gain was **not measured,** since the quiet machine lacked nginx.
+
+Reading the code showed a loop behind AP1. A crowd makes validators answer late and refuse connections. The mirror then needs more connections for its batches and gets none, so its readings fail, and more of the crowd goes to the validators.
+The nonces of a failed batch now join the next. Why a mirror resets nginx's connections is still unknown. Its table holds about 17,000 with 20,000 open files, which readings of 400 ms would fill at 46,000 a second, so the script now prints its counts.

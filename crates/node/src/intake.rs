@@ -75,11 +75,6 @@ impl Intake {
         self.mempool.len()
     }
 
-    /// See [`Mempool::review_ration`].
-    pub fn review_ration(&self, share: f64, is_overloaded: bool) {
-        self.mempool.review_ration(share, is_overloaded);
-    }
-
     pub(crate) fn is_congested(&self) -> bool {
         self.mempool.is_congested()
     }

@@ -9,14 +9,12 @@ pub(crate) mod backlog_notes;
 mod holding_back;
 mod overdue;
 pub mod overflow;
-mod ration;
 
 use backlog::{Backlog, Pace};
 use foldhash::HashMap;
 use holding_back::{may_only_govern, only_governs};
 use overflow::{Overflow, UNORDERED_BYTES_MAX, kept_bytes};
 use parking_lot::Mutex;
-use ration::{Rationing, Sent};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::RangeInclusive,
@@ -71,7 +69,6 @@ struct Queue {
     /// What that was at each of the last few ticks.
     arrived_before: VecDeque<u64>,
     pace: Pace,
-    rationing: Rationing,
     /// For how many more ticks it counts as congested.
     congested_ticks: u32,
     bytes_free: usize,
@@ -92,7 +89,6 @@ struct Lane {
     /// What came in lately. Room alone would not bound gossip, since transactions that expire at once free theirs.
     intake: usize,
     backlog: Backlog,
-    sent: Sent,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,10 +126,7 @@ impl Mempool {
     /// Whether one more would wait so long that its client had better be refused at once. Gossip does not ask: what one
     /// server has taken, all should hold.
     pub fn is_backed_up(&self, signer: Signer) -> bool {
-        let queue = self.0.lock();
-        let is_backed_up =
-            |lane: &Lane| lane.backlog.is_too_long(lane.by_arrival.len()) || queue.rationing.is_used_up(&lane.sent);
-        queue.lanes.get(&signer).is_some_and(is_backed_up)
+        self.0.lock().lanes.get(&signer).is_some_and(|lane| lane.backlog.is_too_long(lane.by_arrival.len()))
     }
 
     /// The signers that are backed up, or were within the last second, in order.
@@ -188,7 +181,6 @@ impl Mempool {
             lane.backlog.tick(lane.by_arrival.len(), lane.holds_any_up_to(late));
             lane.intake = lane.intake.saturating_sub(bytes);
         }
-        queue.rationing.tick(queue.lanes.values_mut());
         queue.review_congestion();
     }
 
@@ -441,7 +433,6 @@ impl Queue {
         let lane = self.lanes.entry(signer).or_default();
         if is_ungossiped {
             lane.ungossiped.insert(arrival);
-            lane.sent.note_write();
         } else if lane.ungossiped.remove(&arrival) && lane.told.insert(arrival) {
             lane.told_bytes += kept_bytes(&lane.by_arrival[&arrival]);
         }

@@ -54,7 +54,6 @@ use crate::{
             fair_queue::{Class, Source},
             link_throttle::LinkThrottle,
             packet_loss::Segments,
-            policy::WRITES_PER_CPU_SECOND,
             start_throttle::StartThrottle,
         },
         connections,
@@ -212,23 +211,12 @@ pub fn serve(listener: Listener, threads: Handles, meter: Meter, endpoints: Endp
     let listener = listener
         .with_throttle(StartThrottle::new(is_catching_up))
         .with_link_throttle(link_throttle)
-        .on_pause(move || {
-            if !troth_client::is_off("spacing") {
-                status.note_overload();
-            }
-        });
-    let (status, intake, is_validator) = (service.status.clone(), service.intake.clone(), endpoints.validator.is_some());
+        .on_pause(move || status.note_overload());
+    let status = service.status.clone();
+    threads.io_threads[0].spawn(spare_core::watch(move |has_one| status.note_spare_core(has_one)));
     let sockets = if endpoints.validator.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let api = Api::new(endpoints, &threads, sockets, meter, acceptor);
     let (table, validators) = (api.table.clone(), api.validators.clone());
-    let per_s: f64 = std::env::var("TROTH_WRITES").map_or(WRITES_PER_CPU_SECOND, |v| v.parse().unwrap());
-    let (counts, mut refusals) = (table.clone(), 0);
-    threads.io_threads[0].spawn(spare_core::watch(move |has_one, used| {
-        status.note_spare_core(has_one);
-        let ConnectionCounts { refused, paused_ms, .. } = counts.counts();
-        let is_overloaded = std::mem::replace(&mut refusals, refused + paused_ms) != refusals && is_validator && !troth_client::is_off("ration");
-        intake.review_ration(used.as_secs_f64() * per_s, is_overloaded);
-    }));
     metrics::declare_refusals(problem::Code::VARIANTS);
     health::note_serving(&api);
     let readings = api.service.readings.clone();

@@ -51,7 +51,7 @@ impl Dialling {
 
     /// The connections of a server that has died close, so calls still learn of that at once.
     fn is_paused(&self) -> bool {
-        !crate::is_off("dialling") && Arc::strong_count(&self.connections) > MANY_CONNECTIONS
+        Arc::strong_count(&self.connections) > MANY_CONNECTIONS
             && self.refused_at.lock().is_ok_and(|refused_at| refused_at.is_some_and(|at| at.elapsed() < PAUSE))
     }
 }

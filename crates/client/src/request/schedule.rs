@@ -210,7 +210,7 @@ impl CallSchedule {
 
     /// Whether it is a query that an overload has kept out for half of its first round, and is still within that round.
     fn is_retrying_late(&self, now: Duration) -> bool {
-        !crate::is_off("rota") && self.is_crowded_out && now < self.turns_end && self.turns_end - now <= now.saturating_sub(self.began)
+        self.is_crowded_out && now < self.turns_end && self.turns_end - now <= now.saturating_sub(self.began)
     }
 
     /// Whether its next call must wait for a slot. It never waits for so long that a call could be left unmade.
@@ -226,7 +226,7 @@ impl CallSchedule {
     /// [`Call::has_low_priority`] for the latest call. Few clients wait beyond the first round, and those must get through in the end.
     pub fn has_low_priority(&self, is_hedge: bool, now: Duration) -> bool {
         let is_late_retry = self.calls > EARLY_CALLS && now.saturating_sub(self.began) < FIRST_ROUND;
-        !crate::is_off("mark") && !self.is_write && !self.is_bulk && (is_hedge || is_late_retry)
+        !self.is_write && !self.is_bulk && (is_hedge || is_late_retry)
     }
 
     pub fn is_hedge(&self, now: Duration) -> bool {

@@ -1,10 +1,15 @@
-//! The rota, by which all clients that cannot connect call the same server at the same time.
+//! The rota, by which all clients that cannot get in call the same servers at the same time.
 //!
 //! An unanswered request must call every server, so no backoff can lower the number of a crowd's retries. Spread evenly, they
-//! fill every server's link, and then nothing is answered. By the rota they fill one or two links at a time, which the network
-//! tolerates as it does faulty servers. First calls and consensus get through on the other links, so the retries die out.
+//! fill every server, so that first calls fail in turn and the overload renews itself. By the rota they fill about two servers at
+//! a time, which the network tolerates as it does faulty ones. First calls and consensus get through on the others, so the retries
+//! die out. It takes nothing but a clock, so a browser can follow it, and no server needs to know of it.
 //!
-//! The slots go by the wall clock. A wrong clock only shifts them. See `journal/2027-01-08-retries-by-a-rota.md`.
+//! A request whose attempts to connect are *ignored*, as on a full link, joins at once, and calls one server in each slot.
+//! A query that is *refused* joins at half of its time, since most overloads are over by then and the rota leaves it less room.
+//!
+//! The slots go by the wall clock. A wrong clock only shifts them. See `journal/2027-01-08-retries-by-a-rota.md` and
+//! `journal/2027-01-10-one-rota-for-all-retries.md`.
 
 use std::time::Duration;
 use troth_model::Timestamp;
@@ -14,7 +19,6 @@ pub(super) const SLOT: Duration = Duration::from_millis(SLOT_MS);
 const SLOT_MS: u64 = 1000;
 /// Neighbours in the list tend to share a site, and to stamp for each other. So a slot's server is this far from the last one.
 const STRIDE: u64 = 5;
-
 /// A refused query has only half of its time left, so it goes through all servers in so many slots.
 const REFUSED_LAP_SLOTS: usize = 6;
 

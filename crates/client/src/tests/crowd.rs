@@ -177,9 +177,8 @@ fn an_overload_ends_within_20_seconds_of_its_cause_if_retries_come_last() {
     assert_overload_ends_in_time(Shedding::IgnoreRetries);
 }
 
-/// A browser cannot mark its retries, so they compete with first calls.
+/// A browser cannot mark its retries, but it follows the rota.
 #[test]
-#[should_panic(expected = "G27:")]
 fn an_overload_of_browsers_ends_within_20_seconds_of_its_cause() {
     assert_overload_ends_in_time(Shedding::Refuse);
 }
@@ -225,9 +224,8 @@ fn at_half_of_the_capacity_the_crowd_that_an_outage_leaves_is_gone_in_45_seconds
     assert_crowd_is_gone(0.5, 45);
 }
 
-/// Queries from the outage go on calling until their timeouts, and a server cannot tell their connections from others.
+/// Queries from the outage go on calling until their timeouts.
 #[test]
-#[should_panic(expected = "normal after")]
 fn the_crowd_that_an_outage_leaves_is_gone_once_its_queries_have_timed_out() {
     assert_crowd_is_gone(0.6, 20);
 }
@@ -289,16 +287,4 @@ fn a_chain_that_is_slow_everywhere_costs_no_further_calls() {
     let calls = calls_per_query(&records, 10..40);
     println!("{calls:.3} calls");
     assert!(calls < 1.03 && meets_targets(waits(&records, 10..40)));
-}
-
-#[test]
-fn explore() {
-    let shedding = if crate::is_off("mark") { Shedding::Refuse } else { Shedding::IgnoreRetries };
-    let case: f64 = std::env::var("CASE").unwrap().parse().unwrap();
-    let load = |second| if case < 1.0 { usual_load(second).min(case) } else if (10..40).contains(&second) { case } else { usual_load(second) };
-    let conduct = |_, second| if case < 1.0 && (10..40).contains(&second) { Dead } else { Honest };
-    let records = Scenario { seconds: 75, load: &load, conduct: &conduct, shedding, ..usual() }.run();
-    let failed = |range| due_in(&records, range).filter(|record| record.answer.is_none()).count();
-    let most = records.iter().map(|record| record.calls).max().unwrap();
-    println!("RESULT {case}: good {:.2} rec {} fail {}/{}/{} calls {most}", goodput(&records, 20..40), recovery_seconds(&records, 40), failed(22..40), failed(40..42), failed(42..75));
 }

@@ -1,4 +1,4 @@
-//! Clients whose attempts to connect are ignored call the same server at the same time, and still reach every server.
+//! Clients whose attempts to connect are ignored or refused call the same servers at the same time, and still reach every server.
 
 use super::stage::*;
 use crate::{Call, Client, Fault, Limits, Now};
@@ -35,6 +35,26 @@ fn the_retries_of_a_crowd_go_to_one_server_at_a_time() {
         assert_eq!(BTreeSet::from_iter(ran.asked).len(), SERVERS);
     }
     assert!(called.values().all(|servers| servers.len() <= 1), "{called:?}");
+}
+
+/// A browser can tell no more of an overload than that its calls fail.
+#[test]
+fn the_late_retries_of_a_refused_crowd_leave_most_servers_alone_and_each_reaches_all() {
+    let stage = Stage::new();
+    for (servers, at_once) in [(4, 1), (SERVERS, 2)] {
+        let mut called = BTreeMap::<u64, BTreeSet<usize>>::new();
+        for seed in 0..50 {
+            let start = Duration::from_millis(270 * seed);
+            let ran = run_from(start, &mut stage.client(servers, seed), short_query(), |call, now| {
+                // A query's very last calls do not wait for their slots.
+                let is_late = (10..17).contains(&(now.steady - start).as_secs());
+                called.entry(now.wall.0 / 1000).or_default().extend(is_late.then_some(call.server));
+                failing(Fault::NotConnected("Failed to fetch".into()))
+            });
+            assert_eq!(BTreeSet::from_iter(&ran.asked[..servers]).len(), servers);
+        }
+        assert_eq!(called.values().map(BTreeSet::len).max(), Some(at_once), "{called:?}");
+    }
 }
 
 #[test]

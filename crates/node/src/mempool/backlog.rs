@@ -74,10 +74,6 @@ impl Backlog {
         self.lately_ticks > 0
     }
 
-    pub fn note_too_long(&mut self) {
-        self.lately_ticks = CALM_TICKS;
-    }
-
     pub fn tick(&mut self, len: usize, is_late: bool) {
         self.lately_ticks = if self.is_too_long(len) { CALM_TICKS } else { self.lately_ticks.saturating_sub(1) };
         self.taken -= self.taken / LANE_TICKS;

@@ -148,8 +148,7 @@ pub async fn time(
 
 /// The same without the router's types. In an appeal there is one such request for each query.
 pub fn time_directly(api: &Api, flags: Option<&str>, body: &[u8]) -> impl Future<Output = Response> + use<> {
-    static VERSION: LazyLock<HeaderValue> =
-        LazyLock::new(|| HeaderValue::from_static(WIRE_VERSION.to_string().leak()));
+    static VERSION: LazyLock<HeaderValue> = LazyLock::new(|| HeaderValue::from_static(WIRE_VERSION.to_string().leak()));
     let reading = begin_reading(api, flags, body);
     async move {
         let reading = async { reading?.await }.await;

@@ -11,16 +11,15 @@ const PERIOD: Duration = Duration::from_millis(500);
 const UNUSED_TO_BEGIN: f64 = 1.1;
 const UNUSED_TO_END: f64 = 0.8;
 
-/// Tells `note` the verdict twice a second for ever, and how much processor time the process has used meanwhile.
-pub async fn watch(mut note: impl FnMut(bool, Duration)) {
+/// Tells `note` the verdict twice a second, for ever.
+pub async fn watch(note: impl Fn(bool)) {
     let cores = available_parallelism().map_or(1, usize::from) as f64;
     let mut is_spare = false;
     loop {
         let (began, used) = (Instant::now(), cpu_time());
         sleep(PERIOD).await;
-        let used = cpu_time() - used;
-        is_spare = judge(is_spare, cores - used.div_duration_f64(began.elapsed()));
-        note(is_spare, used);
+        is_spare = judge(is_spare, cores - (cpu_time() - used).div_duration_f64(began.elapsed()));
+        note(is_spare);
     }
 }
 

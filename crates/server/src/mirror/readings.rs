@@ -2,9 +2,13 @@
 //!
 //! It gathers its clients' nonces under one root, as a voter does, and hands that root to an upstream as a single leaf.
 //! A client's path then leads through both batches, and it cannot tell that there were two.
+//!
+//! Each batch on its way holds a connection. Overloaded upstreams answer late and refuse new connections, so most batches then
+//! fail. If their clients were told so, a cache's whole crowd would turn to those upstreams, and keep them overloaded. So while
+//! other batches get through, the nonces of one that has failed join the next.
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{sync::Arc, time::Duration};
+use std::{iter, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout, timeout_at},
@@ -16,7 +20,7 @@ use super::Upstreams;
 use troth_node::{
     Service,
     clock_check::PROBE_LAG_MAX,
-    timekeeper::{BATCH_MAX, StampRequest},
+    timekeeper::{BATCH_MAX, StampRequest, WISHES_MAX},
 };
 
 /// The pause after each batch. However many nonces come, upstreams get at most two roots in this time, one of them strict.
@@ -34,21 +38,35 @@ const TIME_MAX: Duration = Duration::from_secs(8);
 const NARROW_AFTER: Duration = Duration::from_millis(1500);
 /// How long an upstream that failed, or was overtaken, is asked last.
 const DISFAVOUR: Duration = Duration::from_secs(10);
+/// Batches count as getting through for this long after one has.
+const SUCCESS_LIFE: Duration = Duration::from_secs(1);
 
 struct Relay {
     upstreams: Upstreams,
     service: Service,
     /// Until when each upstream is asked last.
     disfavoured: parking_lot::Mutex<Vec<Instant>>,
+    succeeded_at: parking_lot::Mutex<Option<Instant>>,
+    /// Takes wishes for the next batch.
+    again: mpsc::Sender<StampRequest>,
 }
 
 pub async fn relay(upstreams: Upstreams, service: Service, mut wishes: mpsc::Receiver<StampRequest>) {
     let disfavoured = vec![Instant::now(); upstreams.count()].into();
-    let (relay, mut batch) = (Arc::new(Relay { upstreams, service, disfavoured }), Vec::new());
-    while wishes.recv_many(&mut batch, BATCH_MAX).await > 0 {
+    let (again, mut returned) = mpsc::channel(WISHES_MAX);
+    let relay = Arc::new(Relay { upstreams, service, disfavoured, succeeded_at: None.into(), again });
+    loop {
+        let first = tokio::select! {
+            biased;
+            wish = returned.recv() => wish,
+            wish = wishes.recv() => wish,
+        };
+        let Some(first) = first else { return };
+        let waiting = iter::from_fn(|| returned.try_recv().or_else(|_| wishes.try_recv()).ok());
+        let mut batch = Vec::from_iter(iter::once(first).chain(waiting).take(BATCH_MAX));
         // Apart, since an ordinary reading must not wait for 2f + 1 stamps.
         let strict = Vec::from_iter(batch.extract_if(.., |wish| wish.is_strict));
-        for (wishes, is_strict) in [(std::mem::take(&mut batch), false), (strict, true)] {
+        for (wishes, is_strict) in [(batch, false), (strict, true)] {
             if !wishes.is_empty() {
                 tokio::spawn(timeout(TIME_MAX, relay.clone().grant(wishes, is_strict)));
             }
@@ -62,8 +80,14 @@ impl Relay {
         let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
         let Some(upper) = self.read(batch.hash(), is_strict, TimeReading::PATH_MAX - batch.path(0).count()).await
         else {
+            // Strict readings can fail for as long as ordinary ones succeed.
+            if !is_strict && self.succeeded_at.lock().is_some_and(|at| at.elapsed() < SUCCESS_LIFE) {
+                let wanted = wishes.into_iter().filter(|wish| !wish.reading.is_closed());
+                wanted.for_each(|wish| drop(self.again.try_send(wish))); // If there is no room, its client is told.
+            }
             return;
         };
+        *self.succeeded_at.lock() = Some(Instant::now());
         for (position, wish) in wishes.into_iter().enumerate() {
             drop(wish.reading.send(upper.below(&batch, position))); // The client may have left.
         }

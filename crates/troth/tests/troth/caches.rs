@@ -273,6 +273,34 @@ async fn new_and_returning_devices_share_a_reply_through_nginx_and_a_mirror_and_
     assert!(warrant.age_proven && warrant.server < network.servers.len());
 }
 
+/// AP1: the crowd that got no readings from the cache kept the validators too busy to give any.
+#[test]
+fn a_mirror_whose_upstream_has_room_for_one_call_at_a_time_still_gives_every_reading() {
+    let mut site = Site::openhand(1);
+    let (validator, room) = (site.network().servers[0].url.clone(), Mutex::new(()));
+    let overloaded = relay(move |request| {
+        if request.target != "/v1/time" {
+            return request.pass_to(&validator);
+        }
+        let _only_connection = room.try_lock().ok()?;
+        thread::sleep(Duration::from_millis(100));
+        request.pass_to(&validator)
+    });
+    site.mirror(1, &[overloaded]);
+    let mirror = &format!("http://127.0.0.1:{}", site.ports.first() + 1);
+    let gives_reading = |leaf: u8| {
+        let request = Exchange { method: "POST".into(), target: "/v1/time".into(), body: vec![leaf; 32] };
+        request.pass_to(mirror).is_some_and(|response| response.head.contains("200 OK"))
+    };
+    until("the mirror gives a reading", || gives_reading(0));
+    thread::scope(|scope| {
+        for leaf in 1..=20 {
+            scope.spawn(move || assert!(gives_reading(leaf), "reading {leaf} failed"));
+            thread::sleep(Duration::from_millis(20));
+        }
+    });
+}
+
 #[test]
 fn an_age_that_rests_on_the_devices_clock_is_not_called_proven() {
     const CAVEAT: &str = "by this device's clock";

@@ -1,4 +1,4 @@
-//! Every constant that decides who waits and who is refused when a server has more work than time. `docs/overload.md` explains them.
+//! Every constant that decides who waits and who is refused when a server has more work than time.
 
 use std::time::Duration;
 
@@ -21,10 +21,6 @@ pub const PAUSE_MIN: Duration = Duration::from_millis(20);
 
 /// How long a query may wait in a saturated queue. It gets long, because a refused client must then connect elsewhere.
 pub const QUERY_WAIT_MAX: Duration = Duration::from_secs(2);
-
-/// While its port has to pause, a validator affords so many writes for each second of processor time. A write of one row
-/// takes it about 150 µs, so that leaves half to queries.
-pub const WRITES_PER_CPU_SECOND: f64 = 3_300.0;
 
 /// How often a saturated queue looks for what has waited too long.
 pub const SHEDDING_INTERVAL: Duration = Duration::from_millis(10);
