@@ -130,4 +130,6 @@ This is one `perf record` of `scripts/appeal` at 5,000 queries and 500 rows a se
 A call for a reading now passes the router's types by, and nginx neither passes a visitor's headers on nor opens a file for each hit. What these gain was **not measured,** since the quiet machine lacked nginx.
 
 Reading the code showed a loop behind AP1. A crowd makes validators answer late and refuse connections. The mirror then needs more connections for its batches and gets none, so its readings fail, and more of the crowd goes to the validators.
-The nonces of a failed batch now join the next. Why a mirror resets nginx's connections is still unknown. Its table holds about 17,000 with 20,000 open files, which readings of 400 ms would fill at 46,000 a second, so the script now prints its counts.
+The nonces of a failed batch now join the next. The script now prints the mirror's counts of connections.
+**The resets are evictions.** After nginx was paused for 3 s at 4,000 a second, the mirror had evicted 578 connections and refused none, with only 1,593 open. nginx repeated those calls, and no query failed.
+The likely pool is that of connections which wait for their first turn, since those that were accepted while silent can all speak at once. That is neither confirmed nor fixed.
