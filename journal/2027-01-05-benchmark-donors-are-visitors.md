@@ -7,7 +7,7 @@ summary: Each donor connects, asks a few times and lingers; one budget of socket
 
 **The problem.** An independent review of the peak found the load kinder than real phones: it had no TLS, and shared a few open connections. The old `--visits` kept 2,000 clients on each
 load machine and replaced one at every fifth query, so a visit lasted under 2 s at the peak and nobody lingered. The load also ran out of sockets in each collapse, and could not say
-how many it held. [docs/benchmark.md](../docs/benchmark.md) describes the result. All figures here were *measured* on loopback, on a machine with four to eight runnable threads for each core, unless marked.
+how many it held. [docs/benchmark.md](../crates/lab/README.md) describes the result. All figures here were *measured* on loopback, on a machine with four to eight runnable threads for each core, unless marked.
 
 ## Who asks the next query
 The schedule of queries is unchanged, so the loop stays open. Three ways of giving a query to a visitor were considered; only the last was built.

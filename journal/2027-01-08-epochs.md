@@ -9,7 +9,7 @@ summary: Execution ends an epoch and a fresh engine starts the next; takeovers g
 
 A network could not replace a server's key, add a validator, or leave rules 1. A voter reads no state, so it cannot know which block is an epoch's last, and the engine's own support for epochs needs that.
 A design review had tried the way below as a prototype on the first release, with three shortcuts: all proofs rode behind each certificate, stamps named no epoch, and the vote record's epoch shared bits with takeovers. It also closed all connections at each boundary.
-[docs/epochs.md](../docs/epochs.md) describes the result.
+[docs/epochs.md](../docs/consensus.md#epochs) describes the result.
 
 ## Decisions
 

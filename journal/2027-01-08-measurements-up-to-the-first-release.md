@@ -81,7 +81,7 @@ The scenario `near-capacity` of [the check of the promises](../promise-check/REA
 
 ## Real visitors on twelve machines
 
-These are variants of [the reference run](../docs/benchmark.md#the-reference-run), at commit `16d8ec0`: TLS, visitors who connect and leave, 45M rows with random ids, and memory capped at 2,925 MB.
+These are variants of [the reference run](../crates/lab/README.md#the-reference-run), at commit `16d8ec0`: TLS, visitors who connect and leave, 45M rows with random ids, and memory capped at 2,925 MB.
 The servers stood in three sites 80 ms apart, and the load came from 22 machines 50 ms away. Each server had 4 cores, and its network tunnel 2 more. **Each row is one run, from a cold start, with 5,000 rows a second.**
 The virtual machines shared their hosts, and in most runs two or three servers lost a core or more to them. Those servers set the p99.
 

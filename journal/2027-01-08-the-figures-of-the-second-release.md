@@ -67,7 +67,7 @@ The targets are twice PostgreSQL and eight times GroveDB for the first two queri
 
 ### One database
 
-*Earlier build, with the current design of the store.* [`troth measure`](../docs/benchmark.md#measuring-one-database) ran one database on 4 cores, with memory capped at 65 bytes a row, beside 4,167 queries a second.
+*Earlier build, with the current design of the store.* [`troth measure`](../crates/lab/README.md#measuring-one-database) ran one database on 4 cores, with memory capped at 65 bytes a row, beside 4,167 queries a second.
 Each range covers three runs, which at 45M rows were on three different machines.
 
 | Measure | Target | 45M rows | 45M, random ids | 100M rows | 100M, random ids |

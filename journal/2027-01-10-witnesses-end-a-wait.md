@@ -11,7 +11,7 @@ After a power cut on twelve validators, one machine that did not boot halted the
 
 ## The design
 
-[Consensus](../docs/consensus.md#the-witnesses-release) has the rule. These choices were made by argument, and the other options were not built.
+[Consensus](../docs/consensus.md#witnesses) has the rule. These choices were made by argument, and the other options were not built.
 
 | Choice | Other options, and why not |
 |---|---|
