@@ -29,6 +29,22 @@ and the ends of texts are found 64 bytes at a time. Against zstd's own time in t
 **A scan with a limit keeps the lower part of its proof,** from the second time that it is seen, for as long as the least subtree that holds its rows has the same seal. [subproof.rs](../crates/database/src/prove/subproof.rs) has the mechanism.
 The hash of 48,000 replies under writes was the same with and without it, and a test compares the two byte by byte.
 
+## What each change gained
+
+Release builds ran `troth measure --from DIR` on 4M rows with random ids, at 4,167 queries a second, for 4 to 8 s after a warm-up of 4. The four ran side by side on 8 cores each of a quiet AMD EPYC, three times, and changed cores each time.
+The last three were one build with switches, which was not kept. The host slowed the third round.
+
+| µs, in the three rounds | 6d5503c6 | Before | With the decoder | And with memos | Against 6d5503c6 | Aim |
+|---|---|---|---|---|---|---|
+| A query, `--cache 8 --rows-per-s 100` | 131, 146, 165 | 172, 189, 217 | 164, 185, 208 | **148, 162, 182** | +10 to 12% | +15% |
+| A query, `--cache 200` and 5,000 rows a second | 81, 96, 109 | 100, 112, 127 | 96, 107, 122 | **93, 105, 118** | +9 to 15% | none |
+| A row in that run | 134, 155, 154 | 159, 172, 189 | 151, 168, 178 | **151, 170, 179** | +10 to 17% | −25% |
+
+The decoder saves a query 2 to 5% and a row 2 to 6%. Memos save a further 10 to 13% with a small cache, and 2 to 3% in the mix. **Only the aim for cold queries is met.** Most of what is left of packing's cost is zstd. A loaded row still takes 149 bytes.
+
+**A capped server showed no gain.** `scripts/measure-server capped --seconds 6` on 45M rows took 287, 345 and 375 µs before, and 304, 349 and 348 after, in turn. No request failed, and no answer was wrong.
+Its p99 was 26 to 178 ms before, and 34 to 105 after. So short a warm-up leaves the caches and the memos cold, and the runs drifted by more than the gain that was expected. A server also already shared proofs under one header, which `troth measure` does not.
+
 ## What failed
 
 The figures here are from a scratch program that proves the benchmark's queries on one thread between blocks. Each pair ran side by side, once, on a crowded machine.
@@ -37,11 +53,11 @@ The figures here are from a scratch program that proves the benchmark's queries 
 - **Memos in the cache of segments gained 1%.** That cache gives a memo of 4 KB no longer than a base of 50. The commit "Keep a popular scan's proof until its subtree changes" has that design.
   With 14M rows, 40 MB of cache and few writes, a fifth of the cache for memos alone took `page` from 127 to 56 µs, and the mix from 191 to 170. `free` became 6% dearer, since the segments have less room. An eighth was chosen, and not tuned.
 - **Memos of totals and of whole scans** made those classes 17 to 30% dearer. They have no search to save.
-- **Memos gain nothing while all queries ask about the month being written,** as with under 8M rows. They are for the older half of the queries.
+- **Memos gain little while all queries ask about a month that is written at the peak,** as with under 8M rows. They are for the older half of the queries.
 
 ## What stands in the way
 
-**A query.** This is one validator with 20M rows and 1,800 MB, which took 3,000 queries a second from real visitors before these changes. Its machine was overloaded, so only the shares are *measured*. The µs are those shares of 230.
+**A query.** This is one validator with 20M rows and 1,800 MB, which took 3,000 queries a second from real visitors before these changes. Its machine was overloaded, so only the shares are *measured*. The µs are those shares of 230, which a query took before packing. No profile was taken after the changes.
 
 | Part | Share | µs | Roofline |
 |---|--:|--:|--:|
