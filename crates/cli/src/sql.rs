@@ -43,6 +43,11 @@ pub struct Args {
     /// See every write that was confirmed, to anyone, before the query began. It adds over a second to each
     #[arg(long)]
     strict: bool,
+    // With this, a query in a halt gets rows within 3 s, where it would fail. It is off because those rows may lack later
+    // writes. Turn it on when dated rows are better than none. See journal/2027-01-10-the-last-known-state.md.
+    /// If the chain has halted, answer a query outside a transaction from the last known state, and say so
+    #[arg(long, conflicts_with_all = ["strict", "save"])]
+    last_known: bool,
     // This saves one or two round trips for each write of a transaction. It is off because a query can then show a state that
     // breaks the schema. Turn it on for a long script that only writes. See
     // journal/2027-01-10-a-constraint-fails-its-own-statement.md.
@@ -81,6 +86,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if args.defer_checks {
         runner.defer_checks();
     }
+    runner.takes_last_known = args.last_known;
     runner.parameters = args.parameters;
     runner.archive = args.save.map(|path| Archive::new(path, &network));
 

@@ -141,6 +141,10 @@ pub enum Invalid {
          run the write by itself, outside any transaction, or do not return that column"
     )]
     Unforeseeable(String),
+    #[error("a strict client reads no last known state")]
+    StrictLastKnown,
+    #[error("this is not a query; use `write` or `transact`")]
+    NotAQuery,
     #[error("this is not a write with RETURNING")]
     NotReturning,
     #[error("this transaction did not commit, so it returns no rows")]

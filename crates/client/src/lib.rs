@@ -33,7 +33,10 @@ mod write;
 pub use caches::CacheUse;
 pub use error::{Error, Failure, Failures, Fault, Invalid, StaleAnswer, Stall, TooLarge, Unsent};
 pub use expected::Expected;
-pub use light_client::{LightClientOn, Selected};
+pub use light_client::{
+    LightClientOn, Selected,
+    last_known::{LastKnown, LastKnownQuery, LastKnownState, Newest},
+};
 #[cfg(feature = "native")]
 pub use native::{
     Abstention, Arriving, HTTP_PROTOCOL, HintDatagrams, HttpClient, LightClient, MOVED_HEADER, Native, Restore,

@@ -5,6 +5,7 @@ mod caching;
 mod cross_check;
 mod following;
 mod hints;
+pub(crate) mod last_known;
 mod liveness;
 mod reserving;
 mod schema;
@@ -48,6 +49,8 @@ pub struct LightClientOn<D> {
     writers: Arc<Mutex<Vec<Writer>>>,
     /// When the write began, if this is [`Self::for_one_write`].
     write_began: Option<Duration>,
+    /// Whether its requests take a header of any age. Only [`last_known`] holds such a client.
+    reads_last_known: bool,
 }
 
 /// An accepted reply, and when it had the age that it states. All the time from then on is added once, as it is handed over.
@@ -73,6 +76,7 @@ impl<D: Platform> LightClientOn<D> {
             platform: platform.into(),
             writers: Arc::default(),
             write_began: None,
+            reads_last_known: false,
         }
     }
 
@@ -99,6 +103,7 @@ impl<D: Platform> LightClientOn<D> {
             backoff: backoff.clone(),
             writers: writers.clone(),
             write_began: Some(began),
+            reads_last_known: self.reads_last_known,
         }
     }
 
@@ -346,6 +351,7 @@ impl<D: Platform> LightClientOn<D> {
         heard: &AtomicUsize,
         buffers: &Buffers,
     ) -> Result<Dated<Q::Answer>, Error> {
+        task.is_last_known = self.reads_last_known;
         let mut heard_before = 0;
         let mut calls = Vec::new();
         let mut event = Event::Wake;

@@ -24,7 +24,7 @@ mod replanning;
 mod requests;
 mod time_budget;
 
-use crate::{Accepted, CacheUse, Failure, Fault, Now, Warrant};
+use crate::{Accepted, CacheUse, Failure, Fault, Invalid, Now, Warrant};
 use byte_budget::ByteBudget;
 pub(crate) use checked_write::{CheckSetup, FailedReads};
 pub(crate) use planned_write::Signing;
@@ -34,7 +34,7 @@ pub use requests::PageRequest;
 use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
 use time_budget::TimeBudget;
 use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
-use troth_sql::{Heading, Plan};
+use troth_sql::{Command, Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Handover, ScanResults, Verified};
 
 /// The memory for the shared state and all attempts together. The leading attempt alone may take [`AnswerBudget`]'s.
@@ -164,6 +164,15 @@ impl PagedQuery {
     /// Its rows say how the plan's were proven, and what that cost.
     pub fn explaining(plan: Plan, catalogue: &Catalogue) -> Self {
         Self::of(Answer::explaining(plan, AnswerBudget::default(), catalogue))
+    }
+
+    /// Refuses all but a `SELECT` or an `EXPLAIN`.
+    pub fn of_query(command: Command, catalogue: &Catalogue) -> Result<Self, Invalid> {
+        match command {
+            Command::Select(plan) => Ok(Self::new(plan)),
+            Command::Explain(plan) => Ok(Self::explaining(plan, catalogue)),
+            _ => Err(Invalid::NotAQuery),
+        }
     }
 
     /// For a caller that has spent a part of the statement's timeout on [`crate::LightClientOn::refresh_catalogue`].

@@ -83,6 +83,7 @@ pub struct RequestTask<Q> {
     /// Whether a reply has shown that the client's time reading will not do.
     needs_reading: bool,
     /// The height of a strict reply that failed only as [`Fault::Unlinked`]. Any header from there on is as current.
+    /// [`Self::at_least`] sets it too.
     unlinked: Option<Height>,
     /// The servers that were passed over for an old header.
     lagging: Vec<usize>,
@@ -99,6 +100,8 @@ pub struct RequestTask<Q> {
     /// What it asks of a server that has no route. See [`Request::page_halvings`].
     pub(crate) page_halvings: u8,
     detour: cache::Detour,
+    /// See [`Terms::is_last_known`].
+    pub(crate) is_last_known: bool,
 }
 
 #[derive(Debug)]
@@ -200,6 +203,8 @@ impl Delivery {
 }
 
 impl Call {
+    /// The flag by which a query asks for the last known state.
+    pub const LAST_KNOWN: &str = "last-known";
     pub const TIME_MAX: Duration = Duration::from_secs(15);
     /// For TCP's own handshake, where the device can limit that. It allows for one lost packet. An overloaded server
     /// drops attempts to connect, and the client's kernel would otherwise go on repeating each of them.
@@ -296,12 +301,18 @@ impl<Q: Question> RequestTask<Q> {
             slow_turn: TURN,
             page_halvings: 0,
             detour: cache::Detour::default(),
+            is_last_known: false,
         }
     }
 
     pub(crate) fn routed(self, routes: Vec<Route<Q>>, may_overlap: bool) -> Self {
         let refusals_max = routes.iter().filter(|route| !matches!(route.turn, Turn::Never)).count();
         Self { routes, may_overlap, refusals_max, ..self }
+    }
+
+    /// Has a request for the last known state take no header below `height`.
+    pub(crate) fn at_least(self, height: Height) -> Self {
+        Self { unlinked: Some(height), ..self }
     }
 
     /// From now on a reply is not late while it keeps arriving, whatever the question, and each call has a whole turn.
@@ -383,6 +394,7 @@ impl<Q: Question> RequestTask<Q> {
                 Err(fault) if let Some(stall) = self.stall.take() => {
                     if self.question.writer().is_none() {
                         client.selector.answered(server, now.steady);
+                        client.signs_of_halt = client.signs_of_halt.wrapping_add(1);
                         return Step::Done(Err(Error::Stalled(stall)));
                     }
                     self.stay_with(client, now, server, fault);
@@ -531,8 +543,11 @@ impl<Q: Question> RequestTask<Q> {
         // A write that is late asks for a time reading, since only that can prove a stall.
         self.needs_reading |=
             self.question.writer().is_some() && now.steady - self.began >= client.limits.write_patience;
-        let (request, mut terms) =
+        let (mut request, mut terms) =
             client.request(self.question_for(server), self.may_overlap, self.needs_reading, self.unlinked, now);
+        if self.is_last_known {
+            (request.freshness, terms.freshness, terms.is_last_known) = (Freshness::Known, Freshness::Known, true);
+        }
         // A liar's stamp can make every server seem to lag, so at most f are passed over.
         let passes_max = client.selector.faults.min(client.selector.servers() - 1);
         terms.may_lag = self.lagging.contains(&server) || self.lagging.len() >= passes_max;
@@ -595,7 +610,11 @@ impl<Q: Question> RequestTask<Q> {
         if std::mem::take(&mut self.is_staying) {
             self.schedule.rest(Some(now.steady + patience));
         }
-        let target = [path, mark].concat();
+        let target = match (self.is_last_known, mark) {
+            (false, _) => [path, mark].concat(),
+            (true, "") => [path, "?", Call::LAST_KNOWN].concat(),
+            (true, _) => [path, mark, "&", Call::LAST_KNOWN].concat(),
+        };
         // Only the requests of an answer have routes, and go on after a small page.
         let may_shrink = !self.routes.is_empty() && page_halvings < SMALL_PAGE_HALVINGS;
         let arrival_max = may_shrink.then(|| PAGE_TIME_MAX.min(client.limits.max_age / 2));
@@ -726,6 +745,8 @@ impl<Q: Question> RequestTask<Q> {
 
     fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
         let (place, &Terms { sent, freshness, .. }) = self.called(server);
+        let is_sign = self.is_sign_of_halt(place, &fault, client.selector.faults);
+        client.signs_of_halt = client.signs_of_halt.wrapping_add(is_sign.into());
         if matches!(fault, Fault::Overtaken | Fault::Unlinked(_)) {
             client.memory.turns.claim(self.began_at, self.overtaken, now.steady - sent.steady, now);
             self.overtaken += 1;
@@ -786,6 +807,18 @@ impl<Q: Question> RequestTask<Q> {
         self.schedule.failed(&client.selector, &fault, self.attempts[place].is_hedge, unasked, now.steady);
         if self.is_backlogged {
             self.schedule.rest(Some(now.steady + BACKLOG_PAUSE));
+        }
+    }
+
+    /// See [`crate::LightClientOn::signs_of_halt`]. The attempt at `place` has yet to be given its `fault`.
+    fn is_sign_of_halt(&self, place: usize, fault: &Fault, faults: usize) -> bool {
+        let was_refused = |attempt: &Attempt| matches!(attempt.fault, Some(Fault::Refused { status: 503, .. }));
+        match fault {
+            Fault::Refused { status: 503, .. } => {
+                was_refused(&self.attempts[place])
+                    || self.attempts.iter().filter(|one| was_refused(one)).count() >= faults
+            }
+            _ => matches!(fault, Fault::TooOld { .. }),
         }
     }
 

@@ -238,6 +238,12 @@ impl ServerSelector {
         (self.favourite, self.has_doubt) = (Some(server), false);
     }
 
+    /// Asks `server` first, although it may have had no current answer.
+    pub fn pardon(&mut self, server: usize) {
+        self.standings[server].avoided_until = Duration::ZERO;
+        self.suggest(server);
+    }
+
     pub fn task_called(&mut self, server: usize) {
         self.standings[server].open_tasks += 1;
     }

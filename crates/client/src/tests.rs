@@ -8,6 +8,7 @@ mod framing;
 mod hints;
 mod history;
 mod known_issues;
+mod last_known;
 mod late_writes;
 #[cfg(feature = "native")]
 mod native;

@@ -1,6 +1,6 @@
 //! Numbers and strangers' text, as people read them.
 
-use crate::Warrant;
+use crate::{LastKnown, Warrant};
 use std::{borrow::Cow, time::Duration};
 
 /// What follows every answer: `14 rows · complete · height 8,412 · 0.3 s old · 9 signers · proof 3.1 KiB`.
@@ -14,6 +14,18 @@ pub fn warrant(rows: u64, warrant: &Warrant) -> String {
     parts.push(format!("proof {}", bytes(warrant.wire_bytes)));
     parts.extend((warrant.replies > 1).then(|| count(warrant.replies.into(), "page")));
     parts.extend((warrant.erasures > 0).then(|| format!("{} erased", count(warrant.erasures, "value"))));
+    parts.join(" · ")
+}
+
+/// What follows a last known answer in place of that. It names no age, and does not call the answer complete.
+pub fn last_known(rows: u64, last_known: &LastKnown) -> String {
+    let (height, date) = (last_known.header.header().height, troth_model::time::format(last_known.time.int() / 1000));
+    let mut parts =
+        vec![count(rows, "row"), format!("last known state, of {date}"), "later writes may be missing".into()];
+    parts.extend((last_known.as_of != height).then(|| format!("as of {}", number(last_known.as_of.0))));
+    parts.push(format!("height {}", number(height.0)));
+    parts.push(count(last_known.header.signers().len() as u64, "signer"));
+    parts.extend((last_known.erasures > 0).then(|| format!("{} erased", count(last_known.erasures, "value"))));
     parts.join(" · ")
 }
 

@@ -6,6 +6,7 @@
 mod background;
 mod error;
 mod key;
+mod last_known;
 mod phone;
 mod python;
 mod reading;

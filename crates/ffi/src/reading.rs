@@ -100,7 +100,7 @@ impl Phone {
         Ok(Session::default().read_parsed(sql, command, &self.core.catalogue())?)
     }
 
-    async fn answer(&self, mut reading: PagedQuery) -> Result<Answer> {
+    pub(crate) async fn answer(&self, mut reading: PagedQuery) -> Result<Answer> {
         let rows = value::rows(self.core.complete(&mut reading).await?);
         Ok(Answer { columns: columns(&reading), rows, warrant: reading.finish().into() })
     }

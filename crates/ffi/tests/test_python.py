@@ -580,3 +580,24 @@ class BadInput(WithPhone):
             for damaged in [flipped, signed.bytes[:at]]:
                 await self.refuses(self.phone.submit(troth.Signed(id=signed.id, bytes=damaged)), "damaged")
         self.assertEqual(await self.phone.outstanding(), [])
+
+
+class LastKnownState(WithPhone):
+    FUND = "SELECT name FROM funds WHERE id = $1"
+
+    async def test_it_has_a_type_of_its_own_and_is_no_older_than_what_was_seen(self):
+        found = await self.phone.query_or_last_known(self.FUND, [7])
+        self.assertEqual((found.current.rows, found.last_known), ([["Wells"]], None))
+        old = await self.phone.last_known(self.FUND, [7])
+        self.assertEqual(old.rows, [["Wells"]])
+        self.assertGreaterEqual(old.as_of, found.current.warrant.as_of)
+        self.assertFalse(hasattr(old, "warrant"))
+
+    async def test_it_stands_in_when_every_header_is_too_old(self):
+        phone = await connect(timeout=8, max_age=timedelta(milliseconds=1))
+        found = await phone.query_or_last_known(self.FUND, [7])
+        self.assertEqual((found.current, found.last_known.rows), (None, [["Wells"]]))
+
+    async def test_no_write_and_no_strict_phone_reads_it(self):
+        await self.refuses(self.phone.last_known("DELETE FROM samples WHERE id = 1"), "not a query")
+        await self.refuses((await connect(strict=True)).last_known(self.FUND, [7]), "strict")

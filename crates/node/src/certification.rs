@@ -31,6 +31,8 @@ const RESEND_EVERY: Duration = Duration::from_millis(500);
 const UNCERTIFIED_STATES_MAX: usize = 64;
 /// A replay that has gone this far, towards a newer certificate, lets go of the state from which validators were served.
 const BLOCKS_PAST_SERVED_MAX: u64 = 256;
+/// By this long after a start, the peers in reach have connected and repeated their newest certificates.
+const PEERS_WAIT: Duration = Duration::from_secs(2);
 
 /// What validators send one another about headers.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -125,7 +127,7 @@ impl Certifier {
     ) -> Result<Option<State>, Error> {
         let mut send = |message: HeaderMessage| drop(to_peers.send(Recipients::All, wire::encode(&message), true));
         let mut next_resend = runtime.current() + RESEND_EVERY;
-        let mut passed_on = Height(0);
+        let (mut passed_on, peers_heard_at) = (Height(0), runtime.current() + PEERS_WAIT);
         loop {
             back_pressure.note_behind(self.service.states.is_behind());
             let should_warn = back_pressure.review(runtime.current());
@@ -166,6 +168,9 @@ impl Certifier {
             }
             self.offer_to_save(&savable);
             self.publish(started, &runtime);
+            if runtime.current() >= peers_heard_at {
+                self.service.states.note_peers_heard();
+            }
         }
     }
 

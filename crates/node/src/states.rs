@@ -5,7 +5,14 @@ pub mod proof_cache;
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{
     sync::{Notify, mpsc},
     time::Instant,
@@ -37,6 +44,8 @@ pub struct States {
     newest: ArcSwapOption<Newest>,
     /// Until there is a `newest`, the newest certified state, however old. It serves validators, and callers that ask for it.
     stale: ArcSwapOption<Newest>,
+    /// Whether the peers in reach have had the time to show their newest certificates since this server started.
+    has_heard_peers: AtomicBool,
     /// A validator's newest state, which may have no certificate. A mirror keeps none.
     executed: ArcSwapOption<(Header, State)>,
     anchor: ArcSwapOption<Anchor>,
@@ -85,6 +94,7 @@ impl States {
             epochs: Epochs::default(),
             newest: None.into(),
             stale: None.into(),
+            has_heard_peers: false.into(),
             executed: None.into(),
             anchor: None.into(),
             first: None.into(),
@@ -141,7 +151,21 @@ impl States {
         self.answer_from(&*self.certified()?, request)
     }
 
-    /// The same under the newest header that this server has computed, and with an empty certificate. It proves nothing.
+    /// Fails unless [`Self::answer_validator`] may serve a client that asks for the last known state. A server that has no
+    /// current state does so once it has reached every certificate that its peers have shown.
+    pub fn check_last_known(&self) -> Result<(), Refusal> {
+        let has_caught_up = |stale: &Arc<Newest>| stale.header.time >= self.status.certified_time();
+        if self.has_heard_peers.load(Relaxed) && self.stale.load().as_ref().is_some_and(has_caught_up) {
+            return Ok(());
+        }
+        self.newest().map(drop)
+    }
+
+    pub fn note_peers_heard(&self) {
+        self.has_heard_peers.store(true, Relaxed);
+    }
+
+    /// A reply under the newest header that this server has computed, and with an empty certificate. It proves nothing.
     pub fn answer_uncertified(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
         let (header, state) = &*self.executed().ok_or(Refusal::CatchingUp)?;
         self.answer_from(&Newest::uncertified(header, state), request)
@@ -283,13 +307,13 @@ impl States {
         self.advanced.notify_waiters();
     }
 
-    /// For a certified state that clients must not be given, because it may lack confirmed writes.
+    /// For a certified state that may lack confirmed writes. Clients are given it only as the last known state.
     pub fn publish_to_validators(&self, header: Header, certificate: &[u8], state: State) {
         self.stale.store(Some(Arc::new(Newest::new(header, certificate, state, ProofCache::new(0)))));
     }
 
     /// Frees that state if it is below `height`.
-    pub(crate) fn withdraw_from_validators(&self, height: Height) {
+    pub fn withdraw_from_validators(&self, height: Height) {
         if self.stale.load().as_ref().is_some_and(|stale| stale.header.height < height) {
             self.stale.store(None);
         }

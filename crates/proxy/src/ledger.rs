@@ -1,4 +1,7 @@
-//! One client's use of the phone. Every row of the ledger that the proxy passes on comes out of [`Ledger::read`].
+//! One client's use of the phone. Every row of the ledger that the proxy passes on comes out of [`Ledger::read`],
+//! or of [`Ledger::read_or_last_known`].
+
+mod last_known;
 
 use super::{
     Proxy,
@@ -10,7 +13,7 @@ use super::{
 use futures_util::future::OptionFuture;
 use std::{cell::Cell, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
-use troth_client::{Error, Outcome, PagedQuery, Selected, TransactionBody, Warrant, words};
+use troth_client::{Error, Failure, Outcome, Page, PagedQuery, Selected, TransactionBody, Warrant, words};
 use troth_model::{Catalogue, Ending, SecretKey, TransactionId, Version};
 use troth_sql::{Plan, Writer};
 
@@ -19,6 +22,8 @@ pub struct Ledger<'a> {
     pub notices: Vec<Problem>,
     /// Why to believe the last answer or ending, in the words of `troth sql`.
     pub warrant: String,
+    /// Whether the present statement may be read by the catalogue of the last known state.
+    pub takes_last_known: bool,
     proxy: &'a Proxy,
     may_sign: bool,
     is_cancelled: watch::Sender<bool>,
@@ -36,7 +41,19 @@ pub struct Ledger<'a> {
 impl<'a> Ledger<'a> {
     pub fn new(proxy: &'a Proxy, may_sign: bool, is_cancelled: watch::Sender<bool>) -> Self {
         let (notices, warrant, deadline, has_committed, settled, retry_after, waited) = Default::default();
-        Self { notices, warrant, proxy, may_sign, is_cancelled, deadline, has_committed, settled, retry_after, waited }
+        Self {
+            notices,
+            warrant,
+            takes_last_known: false,
+            proxy,
+            may_sign,
+            is_cancelled,
+            deadline,
+            has_committed,
+            settled,
+            retry_after,
+            waited,
+        }
     }
 
     pub fn catalogue(&self) -> Arc<Catalogue> {
@@ -47,11 +64,15 @@ impl<'a> Ledger<'a> {
     /// cancellation.
     pub fn refresh_catalogue(&self) -> Checked<Result<bool, Error>> {
         let (began, known) = (Instant::now(), self.catalogue().hash());
-        let refreshed = self.wait(self.proxy.light_client.refresh_catalogue())?;
+        let (light_client, current) = (&self.proxy.light_client, self.proxy.light_client.refresh_catalogue());
+        let refreshed = match self.takes_last_known {
+            true => self.wait(light_client.or_last_known(current))?.map(drop),
+            false => self.wait(current)?.map(drop),
+        };
         if self.catalogue().hash() != known {
             self.waited.set(began.elapsed());
         }
-        Ok(refreshed.map(|_| self.catalogue().hash() != self.proxy.light_client.first_catalogue()))
+        Ok(refreshed.map(|()| self.catalogue().hash() != self.proxy.light_client.first_catalogue()))
     }
 
     /// Call it when a statement has failed, so that the next has its whole timeout.
@@ -92,18 +113,27 @@ impl<'a> Ledger<'a> {
 
     /// All the rows, or none. `finish` takes the complete reading.
     pub fn read(&mut self, reading: PagedQuery, finish: impl FnOnce(PagedQuery) -> Warrant) -> Checked<Rows> {
-        let mut reading = reading.with_fixed_columns().after_waiting(self.waited.take());
+        self.read_on(reading.with_fixed_columns().after_waiting(self.waited.take()), None, finish)
+    }
+
+    /// `first` is a page that `reading` has given already.
+    fn read_on(
+        &mut self,
+        mut reading: PagedQuery,
+        mut first: Option<Page>,
+        finish: impl FnOnce(PagedQuery) -> Warrant,
+    ) -> Checked<Rows> {
         let (light_client, mut spool, mut held) = (&self.proxy.light_client, Spool::new(), Held::default());
         let fields = Vec::from_iter(reading.columns().iter().map(Field::from));
-        while !reading.is_complete() {
-            for row in self.wait(light_client.next_page(&mut reading))??.rows {
-                spool.push(&fields.iter().zip(row).map(|(field, datum)| field.text(datum)).collect())?;
-            }
+        while first.is_some() || !reading.is_complete() {
+            let page =
+                if let Some(page) = first.take() { page } else { self.wait(light_client.next_page(&mut reading))?? };
+            spool_page(&mut spool, &fields, page)?;
             held.update(reading.held_bytes())?;
         }
         let own = if reading.shows_own_writes() { " · with writes that have not committed" } else { "" };
         let (rows, warrant) = (spool.finish()?, finish(reading));
-        self.tell_of_lies(&warrant);
+        self.tell_of_lies(&warrant.failures, warrant.server);
         self.warrant = words::warrant(rows.left, &warrant) + own;
         Ok(rows)
     }
@@ -111,7 +141,7 @@ impl<'a> Ledger<'a> {
     /// For the proxy's own use. The client sees neither its rows nor its warrant.
     pub fn select(&mut self, plan: Plan) -> Checked<Selected> {
         let selected = self.wait(self.proxy.light_client.select_uncached(plan))??;
-        self.tell_of_lies(&selected.warrant);
+        self.tell_of_lies(&selected.warrant.failures, selected.warrant.server);
         Ok(selected)
     }
 
@@ -161,7 +191,7 @@ impl<'a> Ledger<'a> {
             Ok(Outcome::Included { receipt, warrant }) => (receipt, warrant),
         };
         self.settled.push(id);
-        self.tell_of_lies(&warrant);
+        self.tell_of_lies(&warrant.failures, warrant.server);
         let (ending, result) = match receipt.ending {
             Ending::Committed => ("committed", Ok(receipt.version)),
             Ending::Aborted(reason) => ("aborted", Err(Problem::aborted(&reason))),
@@ -183,9 +213,9 @@ impl<'a> Ledger<'a> {
     }
 
     /// Most drivers hide notices, so the proxy says it aloud as well.
-    fn tell_of_lies(&mut self, warrant: &Warrant) {
-        for lie in warrant.failures.iter().filter(|failure| failure.fault.is_lie()) {
-            let caught = format!("Caught: {lie}. Server {} answered instead.", warrant.server);
+    fn tell_of_lies(&mut self, failures: &[Failure], truthful: usize) {
+        for lie in failures.iter().filter(|failure| failure.fault.is_lie()) {
+            let caught = format!("Caught: {lie}. Server {truthful} answered instead.");
             (self.proxy.note)(&caught);
             self.notices.push(Problem::new("01000", caught));
         }
@@ -206,4 +236,11 @@ impl<'a> Ledger<'a> {
             }
         })
     }
+}
+
+fn spool_page(spool: &mut Spool, fields: &[Field], page: Page) -> Checked<()> {
+    for row in page.rows {
+        spool.push(&fields.iter().zip(row).map(|(field, datum)| field.text(datum)).collect())?;
+    }
+    Ok(())
 }

@@ -134,6 +134,9 @@ impl<'a> Session<'a> {
     /// Starts the statement's timeout, and forgets earlier cancellations.
     pub fn begin_statement(&mut self) {
         self.ledger.begin_statement(self.settings.statement_timeout());
+        let Transaction { is_block, .. } = self.transaction;
+        self.ledger.takes_last_known = self.settings.is_on("troth.last_known")
+            && !(is_block || self.transaction.has_read() || self.transaction.has_written());
     }
 
     /// From here on, no rollback undoes the settings and the held cursors of the transaction that has ended.
@@ -303,6 +306,7 @@ impl<'a> Session<'a> {
     }
 
     fn on_ledger(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
+        self.ledger.takes_last_known &= is_last && matches!(statement.body, Body::Ledger { is_query: true, .. });
         let (zone, now) = (statement.zone_in(self.settings.zone()), self.transaction.now);
         let bind = || statement.command(values, zone, now, &self.ledger.catalogue());
         let command = bind();
@@ -318,6 +322,9 @@ impl<'a> Session<'a> {
                 return Err(Problem::unsupported("this form of BEGIN, COMMIT or ROLLBACK"));
             }
         };
+        if self.ledger.takes_last_known {
+            return Ok(Progress::Rows(verb, self.ledger.read_or_last_known(command)?));
+        }
         Ok(Progress::Rows(verb, self.transaction.query(&mut self.ledger, command, self.settings.is_repeatable())?))
     }
 

@@ -55,7 +55,7 @@ const FIXED: [(&str, &str, &[&str]); 12] = [
     ("quote_all_identifiers", "off", &["false"]),
 ];
 
-const USUAL: [(&str, &str); 13] = [
+const USUAL: [(&str, &str); 14] = [
     ("IntervalStyle", "postgres"),
     ("application_name", ""),
     ("client_min_messages", "notice"),
@@ -68,6 +68,9 @@ const USUAL: [(&str, &str); 13] = [
     ("search_path", "\"$user\", public"),
     ("server_version_num", "150000"),
     ("statement_timeout", "0"),
+    // With this, a query in a halt gets rows, where it would fail. It is off because they may lack later writes, and most
+    // drivers hide the warning. Turn it on for reports. See journal/2027-01-10-the-last-known-state.md.
+    ("troth.last_known", "off"),
     ("troth.show_warrant", "off"),
 ];
 
@@ -278,7 +281,7 @@ pub fn checked(name: &str, value: &str) -> Checked<String> {
         "transaction_isolation" | "default_transaction_isolation" => {
             LEVELS.contains(&word.as_str()).then_some(&word[..])
         }
-        "transaction_read_only" | "default_transaction_read_only" | "troth.show_warrant" => {
+        "transaction_read_only" | "default_transaction_read_only" | "troth.last_known" | "troth.show_warrant" => {
             troth_model::Type::Boolean.parse(value).ok().map(|truth| if truth == 1.into() { "on" } else { "off" })
         }
         "statement_timeout" => duration(&word).and(Some(&word[..])),

@@ -34,7 +34,7 @@ use tokio::{
     sync::Mutex,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use troth_client::{Restore, Stall};
+use troth_client::{Call, Restore, Stall};
 use troth_model::{
     Freshness, Hash, Height, History, Malformed, Nonce, PEER_VERSION, PROGRAM_VERSION, Receipt, Reply, Request,
     SignedTransaction, Submission, TimeReading, Timestamp, WIRE_VERSION,
@@ -307,10 +307,14 @@ async fn query(
 
 async fn draft_reply(
     api: Arc<Api>,
-    admission: Admission,
+    mut admission: Admission,
     RawQuery(flags): RawQuery,
     body: Body,
 ) -> Result<Draft, Refused> {
+    if has_flag(flags.as_deref(), Call::LAST_KNOWN) {
+        api.service.states.check_last_known()?;
+        admission.accepts_stale = true;
+    }
     api.refuse_if_behind(flags.as_deref())?;
     let request = EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?;
     if let Some(reply) = api.forward(flags.as_deref(), &admission, &request, None).await {

@@ -12,6 +12,7 @@
 mod folder;
 mod follower;
 mod lag;
+mod last_known;
 mod own_log;
 mod puller;
 mod race;
@@ -26,7 +27,7 @@ use std::{
     net::SocketAddr,
     path::Path,
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 use tokio::{runtime::Runtime, sync::mpsc};
 use troth_database::StoreError;
@@ -144,8 +145,11 @@ impl Following<'_> {
         }
         port(api::Endpoints { service: service.clone(), roster: roster.clone(), validator: None, timing, limits });
 
+        let mut witnessed = None;
         if self.operator.is_none() {
-            phones.spawn(Witness::open(dir, roster.clone())?.run_beside(service.clone()));
+            let witness = Witness::open(dir, roster.clone())?;
+            witnessed = witness.newest().cloned();
+            phones.spawn(witness.run_beside(service.clone()));
         }
         let refresh =
             async { if self.is_validator() { roster.refresh_briefly().await } else { roster.refresh().await } };
@@ -195,12 +199,25 @@ impl Following<'_> {
         else {
             return Ok(());
         };
+        if self.operator.is_none() {
+            let saved = (replica.header().clone(), replica.state().clone());
+            phones.spawn(last_known::offer_saved(upstreams.clone(), service.clone(), saved, witnessed));
+        }
         let untold = self.first_untold_epoch(replica.header());
         let Some(start) = until_stopped(phones, self.start(&replica, &upstreams), &mut stop) else { return Ok(()) };
         upstreams.check_for_restart(untold)?;
-        let (header, started) = (replica.header().clone(), start?);
-        // The next epoch has begun, so nobody needs a leaver's last blocks any more.
-        service.states.stop_answering();
+        let (header, started) = (replica.header().clone(), Arc::new(start?.map_or_else(OnceLock::new, OnceLock::from)));
+        if self.operator.is_some() {
+            // The next epoch has begun, so nobody needs a leaver's last blocks any more.
+            service.states.stop_answering();
+        }
+        let first_height = header.height;
+        let date_start = async {
+            if started.get().is_none() {
+                _ = started.set(upstreams.header(first_height).await?.1);
+            }
+            std::future::pending().await
+        };
         tracing::info!(height = %header.height, "started");
         phones.spawn(readings::relay(upstreams.clone(), service.clone(), wishes));
         phones.spawn(lag::watch(upstreams.clone(), service.clone()));
@@ -235,7 +252,7 @@ impl Following<'_> {
             service: service.clone(),
             record: attempts.record.clone(),
             unreached,
-            started,
+            started: started.clone(),
             timing,
             limits,
         };
@@ -250,6 +267,7 @@ impl Following<'_> {
                 () = roster.supersedes(&upstreams.servers), if is_awaited => Some(Err(Error::NewRole)),
                 ended = roles::retire(dir, self.operator.as_ref(), roster, &service) => Some(ended),
                 ended = pull => Some(ended),
+                failed = date_start => Some(failed),
             }
         };
         // It pulls on this thread, so that no crowd of clients delays a block. Each side ends when the other does.
@@ -347,7 +365,8 @@ impl Following<'_> {
     }
 
     /// Checks the header of `replica`, and returns the time after which a header must be dated for clients to be answered under it.
-    async fn start(&self, replica: &Replica, upstreams: &Upstreams) -> Result<Timestamp, Error> {
+    /// A mirror that starts in a halt learns that time only later.
+    async fn start(&self, replica: &Replica, upstreams: &Upstreams) -> Result<Option<Timestamp>, Error> {
         let own = replica.header();
         let (header, started) = tokio::select! {
             biased;
@@ -358,10 +377,11 @@ impl Following<'_> {
                 if own.epoch == trust.epoch() {
                     return Err(Error::NewRole);
                 }
-                (own.clone(), Timestamp(u64::MAX))
+                (own.clone(), Some(Timestamp(u64::MAX)))
             }
             failure = upstreams.finds_restart(self.first_untold_epoch(own)) => return Err(failure),
-            proven = upstreams.header(own.height) => proven?,
+            proven = upstreams.header(own.height) => proven.map(|(header, time)| (header, Some(time)))?,
+            header = last_known::header(upstreams, own.height), if self.operator.is_none() => (header, None),
             () = self.roster.finds_later_history(&upstreams.servers) => return Err(Error::NewRole),
             () = self.roster.finds_other_upstreams(&upstreams.servers), if self.follow.is_empty() => {
                 return Err(Error::NewRole);

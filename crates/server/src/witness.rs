@@ -125,6 +125,10 @@ impl Witness {
         })
     }
 
+    pub fn newest(&self) -> Option<&Evidence> {
+        self.newest.as_ref()
+    }
+
     /// Witnesses the headers of the mirror that has this `service`.
     pub async fn run_beside(mut self, service: Service) {
         self.mirror = Some(self.file.place());

@@ -9,7 +9,7 @@ mod table;
 pub use report::Report;
 pub use saved::Saved;
 pub use sheet::Sheet;
-pub use troth_client::words::{age_caveat, bytes, count, duration, inert, number, warrant};
+pub use troth_client::words::{age_caveat, bytes, count, duration, inert, last_known, number, warrant};
 
 use std::io::{self, Write};
 

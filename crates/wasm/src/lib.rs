@@ -2,6 +2,7 @@
 //!
 //! The package in `js/troth` gives it a `Host`, and wraps it in an API that is pleasant to use.
 
+mod last_known;
 mod network;
 mod platform;
 mod promise;
@@ -112,6 +113,11 @@ impl Core {
             until,
             unresponsive: unresponsive.map(positions),
         });
+    }
+
+    #[wasm_bindgen(js_name = signsOfHalt)]
+    pub fn signs_of_halt(&self) -> u32 {
+        self.light_client.signs_of_halt()
     }
 
     pub fn resume(&self) {

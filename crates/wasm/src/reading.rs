@@ -7,7 +7,6 @@ use crate::{
 use js_sys::{Array, Promise, Uint8Array};
 use std::{cell::RefCell, rc::Rc};
 use troth_client::{Progress, TransactionBuilder};
-use troth_sql::Command;
 use wasm_bindgen::prelude::*;
 
 #[wasm_bindgen]
@@ -31,12 +30,7 @@ impl Core {
         // A `Session` would do the same, but add its handling of transactions to what a browser downloads.
         let parameters = values::parameters(sql, parameters)?;
         let command = unless(cancelled, self.light_client.parse(sql, &parameters)).await??;
-        let catalogue = self.light_client.catalogue();
-        let reading = match command {
-            Command::Select(plan) => troth_client::PagedQuery::new(plan),
-            Command::Explain(plan) => troth_client::PagedQuery::explaining(plan, &catalogue),
-            _ => return Err(invalid("this is not a query; use `write` or `transact`")),
-        };
+        let reading = troth_client::PagedQuery::of_query(command, &self.light_client.catalogue()).map_err(invalid)?;
         Ok(Reading::new(self, reading.cached(cached), None))
     }
 }

@@ -66,7 +66,7 @@ pub fn column(Heading { name, kind, .. }: &Heading) -> JsValue {
     object(&[("name", name.into()), ("type", interned(kind))])
 }
 
-fn date(unix_ms: f64) -> JsValue {
+pub fn date(unix_ms: f64) -> JsValue {
     Date::new(&unix_ms.into()).into()
 }
 

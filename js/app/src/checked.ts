@@ -1,7 +1,16 @@
 // The only way in which a view reads the ledger. An answer comes with its age, and is asked again while it is in sight.
 
 import { useLayoutEffect, useState } from "preact/hooks";
-import { type PageOptions, type Progress, type Sql, sql, TrothError, type Warrant } from "troth";
+import {
+  type Answer,
+  type LastKnown,
+  type PageOptions,
+  type Progress,
+  type Sql,
+  sql,
+  TrothError,
+  type Warrant,
+} from "troth";
 import { unprefixed } from "./aliases";
 import { Cell, useCell } from "./cell";
 import { elapsedMs } from "./clock";
@@ -12,6 +21,7 @@ import { witness } from "./lies";
 import { trusted } from "./trust";
 
 const REFRESH_MS = 15_000;
+const REFRESH_IN_HALT_MS = 10_000;
 const RETRY_MS = 3_000;
 /** Long enough for one refresh that has to wait out a dead server. */
 const CURRENT_MS = 45_000;
@@ -34,9 +44,13 @@ export interface Ask extends AskAsOf {
 /** It may `show` what it has so far, so that a view need not stay empty until all of it has come. */
 export type Question<T> = (ask: Ask, show: (part: T) => void) => Promise<T>;
 
+/** Why to believe the rows of one statement. Those of the last known state have no age, and are never current. */
+export type Grounds = Warrant | LastKnown["lastKnown"];
+export const isWarrant = (grounds: Grounds): grounds is Warrant => "ageMs" in grounds;
+
 export interface Checked<T> {
   /** All of it is about the height of its first warrant. */
-  answer?: { value: T; warrants: Warrant[]; askedMs: number; epoch: number; extent: unknown };
+  answer?: { value: T; warrants: Grounds[]; askedMs: number; epoch: number; extent: unknown };
   /** Whether some of the answer is still missing. */
   isPartial?: boolean;
   /** Why the last try failed. An older answer may still be there. */
@@ -64,9 +78,15 @@ for (const event of ["pointerdown", "keydown", "scroll", "visibilitychange", "ha
 /**
  * Asks `question`, and again whenever `subject` or `extent` changes. The answer about another subject is dropped at
  * once. One about the same subject stays until the next has come. A view asks one question, so that it shows one height.
- * No statement of a question that `isPrivate` goes to a cache.
+ * No statement of a question that `isPrivate` goes to a cache. One that `needsPresent` takes no last known state.
  */
-export function useChecked<T>(question: Question<T>, subject: string, extent?: unknown, isPrivate = false): Checked<T> {
+export function useChecked<T>(
+  question: Question<T>,
+  subject: string,
+  extent?: unknown,
+  isPrivate = false,
+  needsPresent = false,
+): Checked<T> {
   const [state, setState] = useState<Checked<T> & { subject: string }>({ subject });
   const now = useCell(epoch);
 
@@ -75,7 +95,7 @@ export function useChecked<T>(question: Question<T>, subject: string, extent?: u
     let dueMs = Infinity;
     async function check() {
       dueMs = Infinity;
-      const [askedMs, warrants] = [elapsedMs(), [] as Warrant[]];
+      const [askedMs, warrants] = [elapsedMs(), [] as Grounds[]];
       const answerOf = (value: T) => ({ value, warrants: [...warrants], askedMs, epoch: now, extent });
       let [part, isOver] = [undefined as Checked<T>["answer"], false];
       const update = (change: (old: Checked<T>) => Checked<T>) => {
@@ -90,10 +110,10 @@ export function useChecked<T>(question: Question<T>, subject: string, extent?: u
       try {
         const onProgress = (progress: Progress) => update((old) => ({ ...old, progress }));
         const options = { signal: stop.signal, onProgress, cached: isPrivate ? false : undefined };
-        const answer = answerOf(await question(atOneHeight(warrants, options), show));
+        const answer = answerOf(await question(atOneHeight(warrants, options, !needsPresent), show));
         update(() => ({ answer }));
         if (warrants.length) answered();
-        dueMs = elapsedMs() + REFRESH_MS;
+        dueMs = elapsedMs() + (warrants.every(isWarrant) ? REFRESH_MS : REFRESH_IN_HALT_MS);
       } catch (error) {
         // Where one statement keeps failing, a part of what was asked is worth more than an answer to something else.
         const answer = part;
@@ -119,17 +139,26 @@ export function useChecked<T>(question: Question<T>, subject: string, extent?: u
   return state.subject === subject ? state : {};
 }
 
+/** For what staff act on, such as whether a key is authorised. It never shows the last known state. */
+export const usePresent = <T>(question: Question<T>, subject: string, extent?: unknown) =>
+  useChecked(question, subject, extent, false, true);
+
 /** The first statement is about the present. The others wait for it, and are about its height. */
-export function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
-  let first: Promise<Warrant> | undefined;
+export function atOneHeight(warrants: Grounds[], options: PageOptions, takesLastKnown = false): Ask {
+  let first: Promise<Grounds> | undefined;
+  async function read<Row>(statement: Sql) {
+    const method = !takesLastKnown ? "query" : warrants.every(isWarrant) ? "queryOrLastKnown" : "lastKnown";
+    const answer = await witness<Answer<Row> | LastKnown<Row>>(trusted.phone[method]<Row>(statement, options));
+    return { rows: unprefixed(answer.rows), warrant: "warrant" in answer ? answer.warrant : answer.lastKnown };
+  }
   async function query<Row>(statement: (asOf: Sql) => Sql, height?: bigint) {
     const asOf = height === undefined ? sql`` : sql`FOR SYSTEM_TIME AS OF HEIGHT ${height}`;
-    const answer = await witness(trusted.phone.query<Row>(statement(asOf), options));
+    const answer = await read<Row>(statement(asOf));
     if (answer.warrant.asOf !== (height ?? answer.warrant.asOf)) throw new Error("this view's parts are of two blocks");
     warrants.push(answer.warrant);
-    if (height === undefined) noteLedgerTime(answer.warrant.time);
+    if (height === undefined && isWarrant(answer.warrant)) noteLedgerTime(answer.warrant.time);
     rememberServer(trusted.phone.servers[answer.warrant.server]);
-    return { ...answer, rows: unprefixed(answer.rows) };
+    return answer;
   }
   async function lastVersion() {
     if (!first) throw new Error("a question cannot begin with its history");
@@ -137,11 +166,11 @@ export function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
   }
   async function history<Row>(statement: (last: bigint) => Sql) {
     const last = await lastVersion();
-    const answer = await witness(trusted.phone.query<Row>(statement(last), options));
+    const answer = await read<Row>(statement(last));
     if (answer.warrant.asOf < last / VERSIONS_PER_BLOCK)
       throw new Error("this view's history is older than its figures");
     warrants.push(answer.warrant);
-    return unprefixed(answer.rows);
+    return answer.rows;
   }
   async function ask<Row>(statement: (asOf: Sql) => Sql) {
     if (first) return (await query<Row>(statement, (await first).asOf)).rows;
@@ -156,7 +185,10 @@ export function atOneHeight(warrants: Warrant[], options: PageOptions): Ask {
 /** How far a view can be believed: as far as its oldest warrant, and not while a part is missing. */
 export function judge({ answer, isPartial, error }: Checked<unknown>) {
   if (!answer?.warrants.length) return { status: error ? "failed" : "waiting", ageMs: 0, error, warrants: [] } as const;
-  const { warrants, askedMs } = answer;
+  const [warrants, { askedMs }] = [answer.warrants.filter(isWarrant), answer];
+  if (warrants.length < answer.warrants.length) {
+    return { status: "last-known", ageMs: 0, error, warrants: [], time: answer.warrants[0]?.time } as const;
+  }
   // Counted from the asking, since the phone may have slept between accepting an answer and showing it.
   const ageMs = Math.max(...warrants.map(({ ageMs }) => ageMs)) + elapsedMs() - askedMs;
   const isCurrent = !error && ageMs < CURRENT_MS && answer.epoch === epoch.value;

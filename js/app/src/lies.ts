@@ -17,8 +17,8 @@ export const fork = new Cell<TrothError | undefined>(undefined);
 export async function witness<T extends object>(call: Promise<T>): Promise<T> {
   try {
     const result = await call;
-    const { warrant, error } = result as { warrant?: Warrant; error?: TrothError };
-    note(warrant ?? error);
+    const { warrant, lastKnown, error } = result as { warrant?: Warrant; lastKnown?: object; error?: TrothError };
+    note(warrant ?? lastKnown ?? error);
     return result;
   } catch (error) {
     note(error);

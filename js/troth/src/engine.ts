@@ -5,10 +5,11 @@ import type { Core, Draft, Reading, Watch } from "../core/core.js";
 import { Host } from "./host.js";
 import { type Key, signWith } from "./key.js";
 import type { PackedRows } from "./rows.js";
+import { sleep } from "./sleep.js";
 import type { Sql } from "./sql.js";
 import { inTime, type Storage } from "./storage.js";
 import type { Instance } from "./trap.js";
-import type { Column, Failure, Outcome, Progress, Warrant } from "./types.js";
+import type { Column, Failure, LastKnown, Outcome, Progress, Warrant } from "./types.js";
 
 export interface Settings {
   file: object;
@@ -37,7 +38,16 @@ export interface Statement extends ReturnType<typeof Sql.spell> {
   committedIn?: string;
   keepProof: boolean;
   cached?: boolean;
+  /** When it is answered from the last known state. */
+  lastKnown?: "always" | "in a halt";
 }
+
+/** A whole answer from the last known state. */
+export type LastKnownStep = Omit<LastKnown, "rows"> & { rows: PackedRows };
+
+/** How long a current answer has to itself, and how often the signs of a halt are looked at after that. */
+const HEAD_START_MS = 500;
+const LOOK_EVERY_MS = 50;
 
 /** What one reply has added to an answer, which may be no rows. */
 export interface Step {
@@ -71,6 +81,7 @@ export type Engine = Pick<LocalEngine, keyof LocalEngine>;
 export class LocalEngine {
   #core!: Core;
   #host!: Host;
+  #isStrict = false;
   readonly #instance: Instance;
   readonly #storage: Storage;
   readonly #fetch: typeof fetch;
@@ -92,6 +103,7 @@ export class LocalEngine {
   protected async openOn(Platform: typeof Host, settings: Settings): Promise<string> {
     const { file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, maxProofBytes, strict, learnsAddresses } = settings;
     const { Core, trapListeners } = this.#instance;
+    this.#isStrict = strict;
     this.#host = new Platform(servers, this.#storage, this.#fetch, trapListeners);
     this.#core = new Core(
       file,
@@ -112,7 +124,7 @@ export class LocalEngine {
   /** Gives a query's first step, or nothing for a transaction's write. */
   async start(handle: number, statement: Statement, cancelled: Promise<void>): Promise<Step | undefined> {
     const { text, parameters, draft, committedIn, keepProof, cached } = statement;
-    if (draft !== undefined || committedIn !== undefined) await this.#loadWrites(cancelled);
+    if (draft !== undefined || committedIn !== undefined) await this.#loadRest(cancelled);
     const reading = await (draft !== undefined
       ? this.#draft(draft).run(text, parameters, cancelled)
       : committedIn !== undefined
@@ -123,6 +135,39 @@ export class LocalEngine {
     this.#queries.set(handle, { reading, columns, keepProof, draft });
     checkDistinct(columns);
     return this.next(handle, cancelled);
+  }
+
+  /** The same for a query that takes the last known state. It decides as `or_last_known` does in the core's Rust. */
+  async startOrLastKnown(handle: number, statement: Statement, cancelled: Promise<void>) {
+    if (statement.lastKnown === "always") return this.#lastKnown(statement, Promise.resolve(), cancelled);
+    let [drop, isOver, hasFailed] = [() => {}, false, false];
+    const dropped = Promise.race([cancelled, new Promise<void>((resolve) => (drop = resolve))]);
+    const signs = this.#core.signsOfHalt();
+    const current = this.start(handle, statement, dropped);
+    const over = current.catch((error) => (hasFailed = isTimeout(error))).then(() => (isOver = true));
+    const seemsHalted = () => this.#core.signsOfHalt() !== signs && !this.#isStrict;
+    for (let ms = HEAD_START_MS; !isOver && (ms === HEAD_START_MS || !seemsHalted()); ms = LOOK_EVERY_MS) {
+      const pause = sleep(ms);
+      await Promise.race([over, pause.next()]).finally(pause.cancel);
+    }
+    if (isOver && !(hasFailed && seemsHalted())) return current;
+    const old = this.#lastKnown(statement, over, dropped);
+    const unlessTimeout = (error: unknown) => isTimeout(error) || Promise.reject(error);
+    try {
+      const first = await Promise.race([current.catch(unlessTimeout), old.catch(unlessTimeout)]);
+      // Once one has timed out, the other decides. The error of the current query names the servers' faults.
+      return first === true ? await Promise.any([current, old]).catch(() => current) : first;
+    } finally {
+      drop();
+      await over;
+    }
+  }
+
+  async #lastKnown({ text, parameters }: Statement, over: Promise<unknown>, cancelled: Promise<void>) {
+    await this.#loadRest(cancelled);
+    const step: LastKnownStep = await this.#core.lastKnown(text, parameters, over, cancelled);
+    checkDistinct(step.columns);
+    return step;
   }
 
   /** After the last step the handle is closed. */
@@ -156,7 +201,7 @@ export class LocalEngine {
     if (history !== undefined && typeof history !== "string") {
       throw { kind: "invalid", message: "`history` must be the name of a history, as a string" };
     }
-    await this.#loadWrites(cancelled);
+    await this.#loadRest(cancelled);
     const watch = await this.#core.watch(text, parameters, after, history, cancelled);
     const columns = watch.columns();
     checkDistinct(columns);
@@ -172,7 +217,7 @@ export class LocalEngine {
 
   /** The write's timeout begins now. */
   async sign(draft: DraftId, cancelled: Promise<void>): Promise<Uint8Array> {
-    await this.#loadWrites(cancelled);
+    await this.#loadRest(cancelled);
     return this.#draft(draft).sign(signerOf(draft), this.#host.steady(), cancelled);
   }
 
@@ -184,12 +229,12 @@ export class LocalEngine {
     cancelled: Promise<void>,
   ): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
     const beganMs = this.#host.steady() - elapsedMs;
-    await this.#loadWrites(cancelled);
+    await this.#loadRest(cancelled);
     return this.#core.send(signed, wasOutstanding, beganMs, cancelled);
   }
 
   async settle(id: string, cancelled: Promise<void>): Promise<{ outcome: Outcome }> {
-    await this.#loadWrites(cancelled);
+    await this.#loadRest(cancelled);
     return this.#core.settle(id, cancelled);
   }
 
@@ -236,8 +281,8 @@ export class LocalEngine {
     this.#core.resume();
   }
 
-  /** The core would load them itself, but it would hold up every other request meanwhile, and trap if that failed. */
-  #loadWrites(cancelled: Promise<void>): Promise<void> {
+  /** The core would load its rest itself, but it would hold up every other request meanwhile, and trap if that failed. */
+  #loadRest(cancelled: Promise<void>): Promise<void> {
     const giveUp = () => Promise.reject({ kind: "invalid", message: "cancelled" });
     return Promise.race([this.#instance.rest.load(), cancelled.then(giveUp)]);
   }
@@ -248,6 +293,8 @@ export class LocalEngine {
     return draft;
   }
 }
+
+const isTimeout = (error: unknown) => (error as { kind?: string } | undefined)?.kind === "timeout";
 
 function signerOf({ key }: DraftId) {
   return (message: Uint8Array<ArrayBuffer>) => signWith(key, message);

@@ -1,10 +1,11 @@
 import { callUnless, newHandle, tell } from "./calling.js";
-import type { Engine, Statement, Step } from "./engine.js";
+import type { Engine, LastKnownStep, Statement, Step } from "./engine.js";
 import { TrothError } from "./error.js";
 import { toHex } from "./hex.js";
 import { unpack } from "./rows.js";
 import { Sql } from "./sql.js";
-import type { Answer, Cancellable, Failure, Page, Progress } from "./types.js";
+import type { Answer, Cancellable, Failure, LastKnown, Page, Progress } from "./types.js";
+import { makeTimeExact } from "./warrant.js";
 
 export interface PageOptions extends Cancellable {
   /** It is called after each reply but the last, so never for an answer of one reply. */
@@ -25,10 +26,32 @@ export interface QueryOptions extends PageOptions {
 
 export async function whole<Row>(engine: Engine, statement: Sql, options: StepOptions): Promise<Answer<Row>> {
   const taken = await allSteps(engine, statement, options);
+  const answer = answerOf<Row>(taken);
+  return options.keepProof ? { ...answer, proof: proof(statement, taken) } : answer;
+}
+
+export async function wholeOrLastKnown<Row>(
+  engine: Engine,
+  statement: Sql,
+  { signal, onProgress, cached }: PageOptions,
+  lastKnown: Statement["lastKnown"],
+): Promise<Answer<Row> | LastKnown<Row>> {
+  let old: LastKnownStep | undefined;
+  async function start(handle: number, spelt: Statement, cancelled: Promise<void>) {
+    const step = await engine.startOrLastKnown(handle, { ...spelt, lastKnown }, cancelled);
+    if (!step || !("lastKnown" in step)) return step;
+    old = step;
+    return undefined;
+  }
+  const taken = await allSteps(engine, statement, { signal, onProgress, cached, start });
+  makeTimeExact(old?.lastKnown);
+  return old ? { ...old, rows: rowsOf<Row>(old) } : answerOf(taken);
+}
+
+function answerOf<Row>(taken: Step[]): Answer<Row> {
   const last = taken.at(-1);
   if (!last?.warrant) throw new Error("an answer ended without a warrant");
-  const answer = { columns: last.columns, rows: taken.flatMap(rowsOf<Row>), warrant: last.warrant };
-  return options.keepProof ? { ...answer, proof: proof(statement, taken) } : answer;
+  return { columns: last.columns, rows: taken.flatMap(rowsOf<Row>), warrant: last.warrant };
 }
 
 /** A write gives no rows unless it has `RETURNING`. */
@@ -50,7 +73,7 @@ export async function* inPages<Row>(
   }
 }
 
-type StepOptions = QueryOptions & Pick<Statement, "draft" | "committedIn">;
+type StepOptions = QueryOptions & Pick<Statement, "draft" | "committedIn"> & { start?: Engine["start"] };
 
 async function allSteps(engine: Engine, statement: Sql, options: StepOptions): Promise<Step[]> {
   const taken = [];
@@ -64,11 +87,12 @@ const abandoned = new FinalizationRegistry<[Engine, number]>(([engine, handle]) 
 async function* steps(engine: Engine, statement: Sql, options: StepOptions) {
   const { signal, draft, committedIn, keepProof = false, onProgress, cached } = options;
   const spelt = { ...Sql.spell(statement), draft, committedIn, keepProof, cached };
+  const start: Engine["start"] = options.start ?? ((...args) => engine.start(...args));
   const handle = newHandle();
   let step: Step | undefined;
   abandoned.register(spelt, [engine, handle], spelt);
   try {
-    step = await callUnless(signal, (cancelled) => engine.start(handle, spelt, cancelled));
+    step = await callUnless(signal, (cancelled) => start(handle, spelt, cancelled));
     while (step) {
       // The step has aged on its way from the core, for long if the page was busy.
       if (step.warrant && step.warrant.ageMs > (step.maxAgeMs ?? Infinity)) {
@@ -85,7 +109,7 @@ async function* steps(engine: Engine, statement: Sql, options: StepOptions) {
   }
 }
 
-function rowsOf<Row>({ rows, columns }: Step): Row[] {
+function rowsOf<Row>({ rows, columns }: Pick<Step, "rows" | "columns">): Row[] {
   return unpack(
     rows,
     columns.map((column) => column.name),

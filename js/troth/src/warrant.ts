@@ -11,7 +11,7 @@ export function warrantIn(result: unknown): Warrant | undefined {
  * `AS OF` takes a whole second for its end, so a block that is dated on one is given as a microsecond later.
  * This must run in the page, since a worker's message would turn it into a plain `Date`.
  */
-export function makeTimeExact(warrant: Warrant | undefined): void {
+export function makeTimeExact(warrant: Pick<Warrant, "time"> | undefined): void {
   if (warrant && warrant.time.getTime() % 1000 === 0) {
     warrant.time = new PreciseDate(BigInt(warrant.time.getTime()) * 1000n + 1n);
   }

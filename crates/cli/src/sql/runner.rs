@@ -1,6 +1,7 @@
 //! Runs one statement after another on a phone.
 
 mod batches;
+mod last_known;
 
 use super::{progress::Meter, script::Script};
 use crate::{
@@ -20,7 +21,7 @@ use tokio::{
     signal::unix::{Signal, SignalKind, signal},
 };
 use troth_client::{
-    Action, Error, Invalid, LightClient, Outcome, PagedQuery, Session, TransactionBody, Unsent, Warrant,
+    Action, Error, Invalid, LightClient, Outcome, Page, PagedQuery, Session, TransactionBody, Unsent, Warrant,
 };
 use troth_model::{Catalogue, Datum, Ending, Hash, Height, SecretKey, TransactionId};
 use troth_sql::WritePlan;
@@ -33,6 +34,8 @@ pub struct Runner {
     pub format: Format,
     pub parameters: Vec<String>,
     pub archive: Option<Archive>,
+    /// Whether a query outside a transaction falls back on the last known state.
+    pub takes_last_known: bool,
     key: Option<SecretKey>,
     light_client: LightClient,
     session: Session,
@@ -50,7 +53,19 @@ impl Runner {
         // A worker notices connections closing while this thread waits for input.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let (key, parameters, archive, session, returning, waited, ctrl_c) = Default::default();
-        Ok(Self { format, key, parameters, archive, light_client, session, returning, waited, runtime, ctrl_c })
+        Ok(Self {
+            format,
+            takes_last_known: false,
+            key,
+            parameters,
+            archive,
+            light_client,
+            session,
+            returning,
+            waited,
+            runtime,
+            ctrl_c,
+        })
     }
 
     /// Call it before the first statement.
@@ -112,6 +127,11 @@ impl Runner {
 
     fn run(&mut self, sql: &str) -> Result<Report> {
         let parameters: Vec<_> = self.parameters.iter().cloned().map(Datum::Text).collect();
+        if self.may_read_last_known(sql, &parameters)
+            && let Some(report) = self.read_or_last_known(sql, &parameters)?
+        {
+            return Ok(report);
+        }
         let was_in_transaction = self.is_in_transaction();
         let began = Instant::now();
         let parsed = self.wait(self.light_client.parse(sql, &parameters));
@@ -169,7 +189,12 @@ impl Runner {
         Report::invalid(reason)
     }
 
-    fn read(&mut self, sql: &str, mut reading: PagedQuery) -> Result<Report> {
+    fn read(&mut self, sql: &str, reading: PagedQuery) -> Result<Report> {
+        self.read_on(sql, reading, None)
+    }
+
+    /// `first` is a page that `reading` has given already.
+    fn read_on(&mut self, sql: &str, mut reading: PagedQuery, mut first: Option<Page>) -> Result<Report> {
         let format = self.format;
         let empty_sheet =
             |reading: &PagedQuery| Sheet::new(format, reading.columns().iter().map(|column| &column.name));
@@ -191,8 +216,8 @@ impl Runner {
         };
         draft.iter().for_each(|draft| draft.keep_replies_of(&mut reading));
         let mut meter = Meter::default();
-        while !reading.is_complete() {
-            let page = match self.wait(self.light_client.next_page(&mut reading)) {
+        while first.is_some() || !reading.is_complete() {
+            let page = match first.take().map(Ok).or_else(|| self.wait(self.light_client.next_page(&mut reading))) {
                 Some(Ok(page)) => page,
                 Some(Err(error)) => return Ok(error.into()),
                 None => return Ok(Report::Cancelled),

@@ -15,7 +15,7 @@ fn certificate(stage: &Stage, history: History, header: &Header) -> Vec<u8> {
 }
 
 /// An end of epoch 0 that the founders have signed. A later `second` makes another block.
-fn end(stage: &Stage, height: u64, second: u8, is_restart: bool) -> EpochProof {
+pub fn end(stage: &Stage, height: u64, second: u8, is_restart: bool) -> EpochProof {
     let first = stage.network.founding.header();
     let next =
         EpochConfig { rules: Rules::NEWEST.version, number: 1, committee: stage.network.founding.committee.clone() };
@@ -30,7 +30,7 @@ fn end(stage: &Stage, height: u64, second: u8, is_restart: bool) -> EpochProof {
     EpochProof { certificate: certificate(stage, stage.network.id.into(), &header), header, next }
 }
 
-fn encoded(proof: &EpochProof) -> Vec<u8> {
+pub fn encoded(proof: &EpochProof) -> Vec<u8> {
     EpochProof::encode_all(std::slice::from_ref(proof))
 }
 

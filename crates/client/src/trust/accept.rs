@@ -32,6 +32,8 @@ pub(crate) struct Terms {
     pub may_overlap: bool,
     /// Whether the reply will do even if other servers are well ahead of it.
     pub may_lag: bool,
+    /// Whether the header's age is not judged, because the caller has asked for the last known state.
+    pub is_last_known: bool,
 }
 
 impl Terms {
@@ -101,6 +103,7 @@ impl Client {
                 wakings,
                 may_overlap,
                 may_lag: true,
+                is_last_known: false,
             },
         )
     }
@@ -121,7 +124,10 @@ impl Client {
         if is_overtaken && question.is_about_now() && !Q::is_cut_short(&answer) {
             return Err(Fault::Overtaken);
         }
-        let (fix, age) = if self.limits.undated && terms.freshness == Freshness::Known {
+        let (fix, age) = if terms.is_last_known {
+            // No caller sees this age. With it, the header's own date decides whether the longer cross-check is due.
+            (self.clock.fix, Duration::ZERO)
+        } else if self.limits.undated && terms.freshness == Freshness::Known {
             (None, UNKNOWN_AGE)
         } else {
             let is_timeless = Q::is_timeless(&answer);

@@ -32,6 +32,10 @@ pub struct Client {
     pub(crate) cross_checks: CrossChecks,
     /// From when, and for how long, its caller has vouched for the committee of its `network.json`.
     pub(crate) vouched: Option<(Now, Duration)>,
+    /// See [`crate::LightClientOn::signs_of_halt`].
+    pub(crate) signs_of_halt: u32,
+    /// When it last asked every server for its last known state, by the monotonic clock.
+    pub(crate) surveyed_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -131,6 +135,8 @@ impl Client {
             selector,
             dialling: Dialling::default(),
             vouched: None,
+            signs_of_halt: 0,
+            surveyed_at: None,
         }
     }
 

@@ -52,6 +52,10 @@ pub struct Flags {
     /// its member's backlog is then refused with the proof of that.
     #[param(max_length = 0)]
     hedge: Option<String>,
+    /// Write `?last-known`, with no value, on a query that takes a certified state of any age. A server that has had no new
+    /// header since it started serves only these.
+    #[param(max_length = 0, rename = "last-known")]
+    last_known: Option<String>,
     /// A nonce in hex. The reply's header `troth-attestation` may then hold a publisher's word that the epoch has not ended.
     #[param(pattern = "^[0-9a-f]{64}$")]
     attest: Option<String>,

@@ -1,6 +1,7 @@
 //! Executes final blocks as a voter would, answers from their states, and saves those.
 
 use futures::{FutureExt, future::BoxFuture};
+use std::sync::{Arc, OnceLock};
 use tokio::{
     sync::mpsc,
     time::{Instant, timeout},
@@ -10,6 +11,7 @@ use troth_database::Database;
 use troth_model::{EpochConfig, Header, Height, History, PublicKey, Restart, Timestamp};
 use troth_verify::CertifiedHeader;
 
+use super::last_known;
 use crate::{Error, host::blocking, recovery::state_sync::ExecutedRecord};
 use troth_node::{
     Error as NodeError, Limits, Service, Timing,
@@ -33,7 +35,8 @@ pub struct Follower {
     pub record: ExecutedRecord,
     /// Final blocks in the server's own log that it has not executed, the lowest first.
     pub unreached: Vec<FinalBlock>,
-    pub started: Timestamp,
+    /// Only a header that is dated later is served as current.
+    pub started: Arc<OnceLock<Timestamp>>,
     pub timing: Timing,
     pub limits: Limits,
 }
@@ -183,8 +186,15 @@ impl Follower {
         let certified =
             [ahead.as_ref(), Some(newest)].into_iter().flatten().find(|one| *one.header() == *last.header());
         // A stale upstream has no header that is dated after the start.
-        if let Some(certified) = certified.filter(|_| last.header().time > self.started) {
-            self.service.publish(last.header().clone(), certified.certificate(), last.state().clone());
+        let is_current = self.started.get().is_some_and(|&started| last.header().time > started);
+        match certified.map(CertifiedHeader::certificate) {
+            Some(certificate) if is_current => {
+                self.service.publish(last.header().clone(), certificate, last.state().clone());
+            }
+            Some(certificate) if self.key.is_none() => {
+                last_known::offer(&self.service, last.header().clone(), certificate, last.state().clone());
+            }
+            _ => self.service.states.withdraw_from_validators(last.header().height),
         }
         ahead.take_if(|ahead| ahead.header().height <= last.header().height);
         if newest.header().height > last.header().height && self.service.states.newest().is_ok() {

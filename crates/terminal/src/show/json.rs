@@ -3,13 +3,14 @@
 use super::{Report, Saved, Sheet, Style};
 use serde_json::{Value, json};
 use std::io::{self, Write};
-use troth_client::{Change, Stall, Warrant};
+use troth_client::{Change, LastKnown, Stall, Warrant};
 use troth_model::{Datum, Reason, time};
 
 pub fn print(report: Report) -> io::Result<()> {
     let status = report.status();
     let fields = match report {
         Report::Verified { sheet, warrant, saved } => return verified(sheet, &warrant, saved.as_deref()),
+        Report::LastKnown { sheet, last_known } => return of_last_known_state(status, sheet, &last_known),
         Report::Stalled { reason, stall } => return stalled(status, &reason, &stall),
         Report::Ok | Report::Cancelled => vec![],
         Report::Included { receipt, warrant, block } => [
@@ -52,7 +53,25 @@ fn verified(sheet: Sheet, warrant: &Warrant, saved: Option<&Saved>) -> io::Resul
         ("columns", json!(sheet.columns)),
     ]);
     fields.extend((warrant.erasures > 0).then(|| ("erasures", json!(warrant.erasures))));
-    write!(io::stdout(), "{},\"rows\":[", opening("verified", &fields))?;
+    with_rows(&opening("verified", &fields), sheet)
+}
+
+fn of_last_known_state(status: &str, sheet: Sheet, last_known: &LastKnown) -> io::Result<()> {
+    let mut fields = vec![
+        ("as_of", json!(last_known.as_of)),
+        ("height", json!(last_known.header.header().height)),
+        ("header", json!(last_known.header.hash())),
+        ("time_ms", json!(last_known.time)),
+        ("signers", json!(last_known.header.signers())),
+        ("wire_bytes", json!(last_known.wire_bytes)),
+        ("columns", json!(sheet.columns)),
+    ];
+    fields.extend((last_known.erasures > 0).then(|| ("erasures", json!(last_known.erasures))));
+    with_rows(&opening(status, &fields), sheet)
+}
+
+fn with_rows(opening: &str, sheet: Sheet) -> io::Result<()> {
+    write!(io::stdout(), "{opening},\"rows\":[")?;
     sheet.print(Style::default())?;
     writeln!(io::stdout(), "]}}")
 }

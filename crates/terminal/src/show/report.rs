@@ -1,12 +1,12 @@
 //! How one statement ended.
 
 use super::{Format, Saved, Sheet, Style, complain, count, inert, note, number};
-use console::{measure_text_width, style};
+use console::{Color, measure_text_width, style};
 use std::{
     fmt::Display,
     io::{self, Write},
 };
-use troth_client::{Error, Stall, Warrant};
+use troth_client::{Error, LastKnown, Stall, Warrant};
 use troth_model::{Ending, Hash, Reason, Receipt, TransactionId};
 use troth_sql::SqlError;
 use troth_verify::{AnswerError, Fork};
@@ -17,6 +17,11 @@ pub enum Report {
         warrant: Warrant,
         /// Present if the answer came from a file.
         saved: Option<Box<Saved>>,
+    },
+    /// Only a run that has asked for that is told so.
+    LastKnown {
+        sheet: Sheet,
+        last_known: LastKnown,
     },
     Ok,
     Included {
@@ -78,6 +83,7 @@ Exit codes, of which the highest counts:
     pub fn status(&self) -> &'static str {
         match self {
             Self::Verified { .. } => "verified",
+            Self::LastKnown { .. } => "last-known",
             Self::Ok => "ok",
             Self::Included { receipt, .. } => match receipt.ending {
                 Ending::Committed => "committed",
@@ -97,7 +103,7 @@ Exit codes, of which the highest counts:
 
     pub fn exit_code(&self) -> u8 {
         match self {
-            Self::Verified { .. } | Self::Ok | Self::Fork(_) => 0,
+            Self::Verified { .. } | Self::LastKnown { .. } | Self::Ok | Self::Fork(_) => 0,
             Self::Included { receipt, .. } if receipt.ending == Ending::Committed => 0,
             Self::Invalid { .. } => 1,
             Self::Included { .. } | Self::Violation(_) | Self::Expired { .. } => 3,
@@ -110,16 +116,20 @@ Exit codes, of which the highest counts:
         if let Self::Verified { warrant, saved: Some(saved), .. } = &self {
             saved.introduce(warrant, format)?;
         }
-        if let Self::Verified { warrant, .. } | Self::Included { warrant, .. } = &self {
-            let lies = warrant.failures.iter().filter(|failure| failure.fault.is_lie());
-            lies.for_each(|lie| note(&format!("Caught: {lie}. Server {} answered instead.", warrant.server)));
+        if let Self::Verified { warrant: Warrant { failures, server, .. }, .. }
+        | Self::Included { warrant: Warrant { failures, server, .. }, .. }
+        | Self::LastKnown { last_known: LastKnown { failures, server, .. }, .. } = &self
+        {
+            let lies = failures.iter().filter(|failure| failure.fault.is_lie());
+            lies.for_each(|lie| note(&format!("Caught: {lie}. Server {server} answered instead.")));
         }
+        let colour = if matches!(self, Self::LastKnown { .. }) { Color::Yellow } else { Color::Green };
         match format {
             Format::Json => super::json::print(self),
             // Only rows belong in a CSV file.
             Format::Csv => self.print_words(layout)?.map_or(Ok(()), |line| writeln!(io::stderr(), "{line}")),
             Format::Table => {
-                self.print_words(layout)?.map_or(Ok(()), |line| writeln!(io::stdout(), "{}", style(line).green()))
+                self.print_words(layout)?.map_or(Ok(()), |line| writeln!(io::stdout(), "{}", style(line).fg(colour)))
             }
         }
     }
@@ -130,6 +140,10 @@ Exit codes, of which the highest counts:
         let complaint = match self {
             Self::Verified { sheet, warrant, .. } => {
                 let footer = super::warrant(sheet.rows, &warrant);
+                return sheet.print(layout).map(|()| Some(footer));
+            }
+            Self::LastKnown { sheet, last_known } => {
+                let footer = super::last_known(sheet.rows, &last_known);
                 return sheet.print(layout).map(|()| Some(footer));
             }
             Self::Fork(fork) => {

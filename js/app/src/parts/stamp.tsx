@@ -4,7 +4,7 @@ import type { Progress, Warrant } from "troth";
 import { useCell } from "../cell";
 import { type Checked, checkAgain, epoch, isIdle, judge } from "../checked";
 import { grouped } from "../money";
-import { ago, count, moment, trouble } from "../words";
+import { ago, count, moment, recently, trouble } from "../words";
 import { Icon } from "./icon";
 
 /** Says how far what is inside it can be believed. It stays in sight however far the page is scrolled. */
@@ -16,13 +16,14 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
     return () => clearInterval(timer);
   }, []);
 
-  const { status, ageMs, error, warrants } = judge(of);
+  const { status, ageMs, error, warrants, time = new Date(Number.NaN) } = judge(of);
   const why = !navigator.onLine ? "This phone is offline." : error ? trouble(error) : "";
   const whyOld = why || (isIdle() ? "Checking has paused to save data, as nobody is using this page." : "");
   const spoken = {
     waiting: why || "Asking a server.",
     current: "Checked on this phone.",
     old: `Not current. ${whyOld}`,
+    "last-known": `The ledger as of ${recently(time)}. Later entries may be missing.`,
     failed: `Nothing could be checked. ${why}`,
   }[status];
 
@@ -42,6 +43,17 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
           </summary>
           <Grounds warrants={warrants} />
         </details>
+      ) : status === "last-known" ? (
+        <div class="stamp old">
+          <Icon name="clock" />
+          <span>
+            <b>{spoken}</b>{" "}
+            <span class="age">
+              {whyOld ||
+                (of.isPartial ? "More of it is on its way." : "The servers cannot prove anything newer for now.")}
+            </span>
+          </span>
+        </div>
       ) : (
         <div class={`stamp ${status === "waiting" && why ? "failed" : status}`}>
           <Icon name={status === "waiting" && !why ? "clock" : "warning"} />

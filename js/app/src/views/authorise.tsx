@@ -1,5 +1,5 @@
 import { useCell } from "../cell";
-import { useChecked } from "../checked";
+import { usePresent } from "../checked";
 import { draftOf } from "../draft";
 import { grantOf } from "../ledger";
 import { Field } from "../parts/form";
@@ -13,7 +13,7 @@ import { moment, spaced } from "../words";
 
 /** What a charity sees when it opens a staff phone's link. The charity's own key never enters this app. */
 export function Authorise({ publicKey, proof, charity }: { publicKey: string; proof: string; charity?: bigint }) {
-  const checked = useChecked(async (ask) => {
+  const checked = usePresent(async (ask) => {
     const grant = await grantOf(ask, publicKey);
     return { grant, scope: grant && (await keyScopeOf(ask, publicKey)) };
   }, "");

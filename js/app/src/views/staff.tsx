@@ -1,7 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { generateKey, provePossession } from "troth";
 import { useCell } from "../cell";
-import { useChecked } from "../checked";
+import { usePresent } from "../checked";
 import { DEMO_CHARITY, grant as grantInDemo, liar } from "../demo";
 import { draftOf, type Fields } from "../draft";
 import { balanceOfFund, entriesNumbered, fundsOf, grantOf, isCharity, totalsByFund } from "../ledger";
@@ -85,7 +85,7 @@ function Desk({ staff }: { staff: Staff }) {
   const { shown, showMore } = useShownSlips();
   const savedIds = shown.filter(isSaved).map(({ entry }) => entry.id);
   const shortFunds = [...new Set(shown.filter(isUnaffordable).map(({ entry }) => entry.fund))];
-  const checked = useChecked(
+  const checked = usePresent(
     async (ask) => {
       const grant = await grantOf(ask, key.publicKey);
       const [scope, funds, choices, names, exists] = await Promise.all([

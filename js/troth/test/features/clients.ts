@@ -95,7 +95,7 @@ export async function command(net: string, program = TROTH): Promise<Client> {
   };
 }
 
-async function proxy(net: string, queryMode: string): Promise<Client> {
+export async function proxy(net: string, queryMode: string): Promise<Client> {
   const { output, stop } = await startTroth(
     ["proxy", ...newHome(net).writing, "--listen", "127.0.0.1:0"],
     /ready:.*\n/,

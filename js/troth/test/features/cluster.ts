@@ -190,6 +190,10 @@ export class Cluster {
     return server;
   }
 
+  isUpgraded(): boolean {
+    return this.servers.every(({ program }) => program === TROTH);
+  }
+
   withRole(...roles: Role[]): Server[] {
     return this.servers.filter(({ role }) => roles.includes(role));
   }

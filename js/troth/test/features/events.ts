@@ -8,6 +8,7 @@ import { TROTH, troth } from "../../../testing/troth.js";
 import { newPhone } from "./clients.js";
 import { type Server, until } from "./cluster.js";
 import { runJobs } from "./governance.js";
+import { HALT } from "./halt.js";
 import { readAllLines } from "./invariants.js";
 import type { Event, Scenario } from "./scenario.js";
 import { assertViewIsUsed, VIEWS_OF_LINES } from "./views.js";
@@ -19,7 +20,6 @@ const NOTICE_SECONDS = 12;
 const anyValidator = ({ random, cluster }: Scenario) => random.pick(cluster.withRole("validator"));
 const anyServer = ({ random, cluster }: Scenario) => random.pick(cluster.withRole("validator", "leaver", "mirror"));
 const keyOf = async ({ folder }: Server) => (await troth("key", "show", join(folder, "key"))).trim();
-const isUpgraded = ({ cluster }: Scenario) => cluster.servers.every(({ program }) => program === TROTH);
 
 /** Runs `work` during an interlude. */
 async function beside(scenario: Scenario, work: Promise<unknown>) {
@@ -149,6 +149,7 @@ export const EVENTS: Event[] = [
         }
       }),
   },
+  HALT,
   {
     name: "state sync",
     isFault: true,
@@ -237,7 +238,7 @@ export const EVENTS: Event[] = [
   {
     name: "rolling upgrade",
     isFault: true,
-    isPossible: (scenario) => !isUpgraded(scenario),
+    isPossible: (scenario) => !scenario.cluster.isUpgraded(),
     async play(scenario) {
       for (const server of scenario.cluster.servers.filter(({ program }) => program !== TROTH)) {
         await scenario.restart(server, () => Object.assign(server, { program: TROTH }));
@@ -247,7 +248,7 @@ export const EVENTS: Event[] = [
   },
   {
     name: "vote for new rules",
-    isPossible: (scenario) => !scenario.comparison.workload.hasNewestRules && isUpgraded(scenario),
+    isPossible: (scenario) => !scenario.comparison.workload.hasNewestRules && scenario.cluster.isUpgraded(),
     async play(scenario) {
       const phone = await scenario.proposer();
       const newer = sql`SELECT max(rules) AS rules FROM troth_servers WHERE rules > (SELECT max(rules) FROM troth_epochs)`;

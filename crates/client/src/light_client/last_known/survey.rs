@@ -1,0 +1,117 @@
+//! Asks every address at once for its newest certified header, to learn who has the highest.
+//!
+//! The result decides only whom to ask, and for which height. The client accepts no header by it, and learns only the proofs of
+//! epochs that the replies bring.
+
+use super::{super::first_to_finish, smallest_query};
+use crate::{Call, Delivery, Fault, LightClientOn, Platform, Question, request::buffers::Buffers};
+use futures_util::future::{Either, select};
+use std::{
+    pin::{Pin, pin},
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
+use troth_model::{Header, Height, Query, Reply, Request};
+
+/// How long silent addresses are awaited once f + 1 servers have answered, of which one is honest, and while fewer have.
+/// On a slow link it is twice the time that the last of those answers took.
+const WAIT_AFTER_ENOUGH: Duration = Duration::from_millis(300);
+const WAIT_FOR_ENOUGH: Duration = Duration::from_secs(2);
+
+/// The place that was called, and its reply.
+type Returned = (usize, Result<Delivery, Fault>);
+
+pub(super) struct Survey<'a, D, F> {
+    light_client: &'a LightClientOn<D>,
+    calls: Vec<Pin<Box<F>>>,
+    began: Duration,
+    until: Duration,
+    /// How long the latest answer took.
+    took: Duration,
+    /// Each server that has shown a certificate, with its header.
+    found: Vec<(usize, Header)>,
+}
+
+impl<'a, D: Platform> Survey<'a, D, ()> {
+    pub fn begin(light_client: &'a LightClientOn<D>) -> Survey<'a, D, impl Future<Output = Returned> + use<'a, D>> {
+        let (began, timeout) = (light_client.now().steady, light_client.limits().timeout);
+        let (body, servers) = {
+            let client = light_client.client();
+            let trust = client.signature_cache.trust();
+            let request = Request::new(client.memory.floor(), client.memory.catalogue.hash(), smallest_query());
+            let request = Request { epoch: trust.epoch(), history: trust.history().later_name(), ..request };
+            (request.encode(), client.selector.servers())
+        };
+        let buffers = Arc::new(Buffers::default());
+        let call = |server| {
+            let call = Call::new(server, [Query::PATH, "?", Call::LAST_KNOWN].concat(), body.clone());
+            let buffers = buffers.clone();
+            Box::pin(async move { (server, light_client.call_place(call, &AtomicUsize::new(0), &buffers).await) })
+        };
+        let (calls, until) = ((0..servers).map(call).collect(), began + timeout / 4);
+        Survey { light_client, calls, began, until, took: Duration::ZERO, found: Vec::new() }
+    }
+}
+
+impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
+    /// Returns once one server has shown a certificate, or the survey is over.
+    pub async fn await_first(&mut self) {
+        while self.is_empty() && self.take_next().await {}
+    }
+
+    pub async fn finish(&mut self) {
+        while self.take_next().await {}
+        self.calls.clear();
+    }
+
+    /// Returns false once the survey is over.
+    async fn take_next(&mut self) -> bool {
+        if self.calls.is_empty() {
+            return false;
+        }
+        let over = pin!(self.light_client.platform.sleep_until(self.until));
+        let Either::Left(((server, result), _)) = select(first_to_finish(&mut self.calls), over).await else {
+            return false;
+        };
+        if let Some(header) = result.ok().and_then(|delivery| self.certified_header(&delivery)) {
+            self.found.push((server, header));
+            self.took = self.light_client.now().steady.saturating_sub(self.began);
+            let has_enough = self.found.len() > self.light_client.client().selector.faults;
+            // Liars can answer first, so only the first answer and the (f + 1)th set a time.
+            let wait = if has_enough { WAIT_AFTER_ENOUGH } else { WAIT_FOR_ENOUGH };
+            if has_enough || self.found.len() == 1 {
+                self.until = self.until.min(self.began + wait.max(2 * self.took));
+            }
+        }
+        true
+    }
+
+    fn certified_header(&self, delivery: &Delivery) -> Option<Header> {
+        let (reply, mut client) = (Reply::decode(&delivery.body).ok()?, self.light_client.client());
+        // Rivals of known proofs are left to the requests that follow, which judge whole replies.
+        _ = client.follow(reply.epochs, u64::MAX);
+        client.signature_cache.certify(reply.header.clone(), reply.certificate).ok().and(Some(reply.header))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.found.is_empty()
+    }
+
+    pub fn took(&self) -> Duration {
+        self.took
+    }
+
+    /// Retired keys could sign a header of any height, so only those of the newest epoch count.
+    pub fn highest(&self) -> Option<Height> {
+        let trust = self.light_client.client().signature_cache.trust();
+        self.found.iter().filter(|(_, header)| trust.is_current(header)).map(|(_, header)| header.height).max()
+    }
+
+    pub fn servers_from(&self, height: Height) -> Vec<usize> {
+        self.found.iter().filter(|(_, header)| header.height >= height).map(|&(server, _)| server).collect()
+    }
+
+    pub fn forget_from(&mut self, height: Height) {
+        self.found.retain(|(_, header)| header.height < height);
+    }
+}

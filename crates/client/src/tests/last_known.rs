@@ -1,0 +1,209 @@
+//! Which state a client takes as the last known, and when it looks for one.
+
+use super::{
+    restarts::{encoded, end},
+    stage::*,
+};
+use crate::{
+    Call, Client, Delivery, Error, Fault, Invalid, LastKnownState, LightClientOn, Limits, Newest, Now, Platform,
+    SharedClient, Unsent,
+};
+use futures_util::FutureExt;
+use std::{
+    cell::{Cell, RefCell},
+    future::poll_fn,
+    pin::pin,
+    sync::atomic::AtomicUsize,
+    task::Poll,
+    time::Duration,
+};
+use troth_model::{Header, Height, Reply, Request};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// How long the chain has stood still when a test begins.
+const HALT: Duration = Duration::from_secs(3600);
+
+type Servers = Box<dyn Fn(&Stage, &Call) -> Response>;
+
+/// Its clocks jump to the earliest time that anything waits for.
+struct Device {
+    stage: Stage,
+    servers: RefCell<Servers>,
+    steady: Cell<Duration>,
+    wake_at: Cell<Duration>,
+    targets: RefCell<Vec<String>>,
+}
+
+impl Platform for Device {
+    fn now(&self) -> Now {
+        Now { steady: self.steady.get(), ..now(HALT + self.steady.get()) }
+    }
+
+    fn random(&self) -> [u8; 32] {
+        secret(self.targets.borrow().len() as u64)
+    }
+
+    async fn sleep_until(&self, until: Duration) {
+        poll_fn(|_| {
+            if self.steady.get() >= until {
+                return Poll::Ready(());
+            }
+            self.wake_at.set(self.wake_at.get().min(until));
+            Poll::Pending
+        })
+        .await;
+    }
+
+    async fn call(&self, call: Call, _: &AtomicUsize) -> Result<Delivery, Fault> {
+        self.targets.borrow_mut().push(call.target.clone());
+        let (delay, reply) = self.servers.borrow()(&self.stage, &call);
+        self.sleep_until(self.steady.get() + delay).await;
+        reply.map(|body| Delivery { wire_bytes: 0, body: body.into() })
+    }
+
+    async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
+        Ok(act(&mut client.lock()))
+    }
+
+    fn keep_experience(&self, _: impl FnOnce() -> Vec<u8>) {}
+}
+
+fn phone(limits: Limits, servers: impl Fn(&Stage, &Call) -> Response + 'static) -> LightClientOn<Device> {
+    let (stage, (steady, wake_at, targets)) = (Stage::new(), Default::default());
+    let signature_cache = stage.signature_cache().into();
+    let device = Device { stage, servers: RefCell::new(Box::new(servers)), steady, wake_at, targets };
+    LightClientOn::on(device, signature_cache, SERVERS, limits)
+}
+
+fn finish<T>(phone: &LightClientOn<Device>, work: impl Future<Output = T>) -> T {
+    let (device, mut work) = (&phone.platform, pin!(work));
+    loop {
+        device.wake_at.set(Duration::MAX);
+        if let Some(done) = work.as_mut().now_or_never() {
+            return done;
+        }
+        assert!(device.wake_at.get() < HALT, "it waits for ever");
+        device.steady.set(device.wake_at.get());
+    }
+}
+
+/// A validator that has restarted in the halt, and whose newest header is that of `script`.
+fn waiting(stage: &Stage, call: &Call, script: Script) -> Response {
+    if call.target.starts_with("/v1/epochs") {
+        return soon(Vec::new());
+    } else if !call.target.contains(Call::LAST_KNOWN) {
+        return failing(Fault::refusal(503, "it is catching up"));
+    }
+    let (request, reply) = (Request::decode(&call.body).unwrap(), stage.reply(script));
+    if request.query != Header::query(Height(0)) {
+        return soon(stage.date(&call.body, reply, START));
+    }
+    // The lineage to the first header is the proof of this query.
+    let from_first = Request { floor: Height(0), catching_up: true, ..request };
+    let reply = stage.date(&from_first.encode(), reply, START);
+    let reply = Reply::decode(&reply).unwrap();
+    soon(stage.date(&call.body, Reply { proofs: reply.lineage, lineage: &[], ..reply }.encode(), START))
+}
+
+fn fall_back(phone: &LightClientOn<Device>) -> Result<LastKnownState<Device>, Error> {
+    match finish(phone, phone.or_last_known(phone.ask(&query())))? {
+        Newest::Current(_) => panic!("an old state has passed for current"),
+        Newest::LastKnown(state) => Ok(state),
+    }
+}
+
+fn height_found(phone: &LightClientOn<Device>) -> u64 {
+    fall_back(phone).unwrap().header().header().height.0
+}
+
+#[test]
+fn it_takes_the_highest_state_within_3_s_beside_a_silent_site_and_never_goes_back() {
+    for highest in 4..SERVERS {
+        let phone = phone(Limits::default(), move |stage, call| match call.server {
+            ..4 => silent(),
+            server if server == highest => (SECOND / 4, waiting(stage, call, Script::at(9)).1),
+            _ => waiting(stage, call, Script::at(5)),
+        });
+        phone.prefer(4);
+        assert_eq!(height_found(&phone), 9);
+        assert!(phone.platform.steady.get() < 3 * SECOND, "{:?}", phone.platform.steady);
+        assert_eq!((phone.memory().floor(), phone.client().time(phone.platform.now())), (Height(9), None));
+
+        phone.platform.servers.replace(Box::new(|stage, call| waiting(stage, call, Script::at(5))));
+        assert!(matches!(fall_back(&phone), Err(Error::Timeout(_))));
+    }
+}
+
+#[test]
+fn a_liar_gains_nothing_by_a_false_certificate_or_by_one_whose_state_it_keeps_back() {
+    let phone = phone(Limits::default(), |stage, call| match call.server {
+        0 => waiting(stage, call, Script { signers: 8, ..Script::at(20) }),
+        1 if call.target.contains(Call::LAST_KNOWN) => forged(waiting(stage, call, Script::at(15))),
+        _ => waiting(stage, call, Script::at(5)),
+    });
+    assert_eq!((height_found(&phone), phone.memory().floor()), (5, Height(5)));
+}
+
+#[test]
+fn one_slow_honest_address_keeps_a_new_client_from_believing_retired_keys() {
+    let phone = phone(Limits::default(), |stage, call| {
+        let proof = end(stage, 3, 9, false);
+        match call.server {
+            11 if call.target.ends_with("brief") => (SECOND, Ok(proof.header.hash().0.into())),
+            11 if call.target.starts_with("/v1/epochs") => soon(encoded(&proof)),
+            11 => silent(),
+            _ => waiting(stage, call, Script::at(2)),
+        }
+    });
+    assert!(finish(&phone, phone.last_known()).is_err());
+    assert_eq!((phone.memory().epoch(), phone.memory().floor()), (1, Height(0)));
+}
+
+#[test]
+fn a_client_that_has_read_the_last_known_state_of_one_history_stops_at_the_next() {
+    let phone = phone(Limits::default(), |stage, call| waiting(stage, call, Script::at(5)));
+    assert_eq!(height_found(&phone), 5);
+    phone.platform.servers.replace(Box::new(|stage, _| {
+        let mut reply = stage.reply(Script::at(5));
+        Reply::add_epochs(&mut reply, &encoded(&end(stage, 3, 9, true)));
+        soon(reply)
+    }));
+    assert!(matches!(finish(&phone, phone.last_known()), Err(Unsent::Unanswered(Error::Restarted(_)))));
+}
+
+#[test]
+fn silent_or_busy_servers_are_not_asked_for_it() {
+    for response in [silent(), failing(Fault::refusal(429, "busy"))] {
+        let phone = phone(Limits::default(), move |_, _| response.clone());
+        assert!(matches!(fall_back(&phone), Err(Error::Timeout(_))));
+        assert!(!phone.platform.targets.borrow().iter().any(|target| target.contains(Call::LAST_KNOWN)));
+    }
+}
+
+#[test]
+fn a_few_servers_that_lag_behind_a_slow_network_bring_no_survey() {
+    let phone = phone(Limits { max_age: 2 * HALT, ..Limits::default() }, |stage, call| match call.server {
+        _ if call.target.starts_with("/v1/epochs") => soon(Vec::new()),
+        ..3 if !call.target.contains("again") => failing(Fault::refusal(503, "it is behind")),
+        _ => (2 * SECOND, Ok(stage.date(&call.body, stage.reply(Script::at(5)), START.after(HALT)))),
+    });
+    phone.prefer(0);
+    assert!(matches!(finish(&phone, phone.or_last_known(phone.ask(&query()))), Ok(Newest::Current(_))));
+    assert!(!phone.platform.targets.borrow().iter().any(|target| target.contains(Call::LAST_KNOWN)));
+}
+
+#[test]
+fn no_strict_client_and_no_write_reads_it() {
+    let servers = |stage: &Stage, call: &Call| waiting(stage, call, Script::at(5));
+    let strict = phone(Limits { strict: true, ..Limits::default() }, servers);
+    assert!(matches!(finish(&strict, strict.last_known()), Err(Unsent::Invalid(Invalid::StrictLastKnown))));
+    assert!(matches!(fall_back(&strict), Err(Error::Timeout(_))));
+
+    let phone = phone(Limits::default(), servers);
+    let state = fall_back(&phone).unwrap();
+    assert!(matches!(state.parse("BEGIN", &[]), Err(Invalid::NotAQuery)));
+    let mut query = state.parse("SELECT * FROM troth_keys", &[]).unwrap();
+    assert!(finish(&phone, query.complete()).unwrap().is_empty());
+    assert_eq!(query.finish().time, START);
+    assert!(matches!(finish(&phone, phone.ask(&super::stage::query())), Err(Error::Timeout(_))));
+}
