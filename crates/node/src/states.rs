@@ -309,7 +309,7 @@ impl States {
 
     /// For a certified state that may lack confirmed writes. Clients are given it only as the last known state.
     pub fn publish_to_validators(&self, header: Header, certificate: &[u8], state: State) {
-        self.stale.store(Some(Arc::new(Newest::new(header, certificate, state, ProofCache::new(0)))));
+        self.stale.store(Some(Arc::new(Newest::new(header, certificate, state, self.proofs.next()))));
     }
 
     /// Frees that state if it is below `height`.

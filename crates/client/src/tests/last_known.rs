@@ -129,7 +129,7 @@ fn it_takes_the_highest_state_within_3_s_beside_a_silent_site_and_never_goes_bac
         assert!(phone.platform.steady.get() < 3 * SECOND, "{:?}", phone.platform.steady);
         assert_eq!((phone.memory().floor(), phone.client().time(phone.platform.now())), (Height(9), None));
 
-        phone.platform.servers.replace(Box::new(|stage, call| waiting(stage, call, Script::at(5))));
+        *phone.platform.servers.borrow_mut() = Box::new(|stage, call| waiting(stage, call, Script::at(5)));
         assert!(matches!(fall_back(&phone), Err(Error::Timeout(_))));
     }
 }
@@ -163,11 +163,11 @@ fn one_slow_honest_address_keeps_a_new_client_from_believing_retired_keys() {
 fn a_client_that_has_read_the_last_known_state_of_one_history_stops_at_the_next() {
     let phone = phone(Limits::default(), |stage, call| waiting(stage, call, Script::at(5)));
     assert_eq!(height_found(&phone), 5);
-    phone.platform.servers.replace(Box::new(|stage, _| {
+    *phone.platform.servers.borrow_mut() = Box::new(|stage, _| {
         let mut reply = stage.reply(Script::at(5));
         Reply::add_epochs(&mut reply, &encoded(&end(stage, 3, 9, true)));
         soon(reply)
-    }));
+    });
     assert!(matches!(finish(&phone, phone.last_known()), Err(Unsent::Unanswered(Error::Restarted(_)))));
 }
 

@@ -63,6 +63,7 @@ mod joining;
 mod keys;
 mod known_issues;
 mod labels;
+mod last_known;
 mod liars;
 #[cfg(target_os = "linux")]
 mod log_failures;

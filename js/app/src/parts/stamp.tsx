@@ -50,7 +50,7 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
             <b>{spoken}</b>{" "}
             <span class="age">
               {whyOld ||
-                (of.isPartial ? "More of it is on its way." : "The servers cannot prove anything newer for now.")}
+                (of.isPartial ? "More of it is on its way." : "No server has proven anything newer.")}
             </span>
           </span>
         </div>
