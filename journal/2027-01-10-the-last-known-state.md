@@ -1,0 +1,49 @@
+---
+area: client
+summary: In a halt, a client that asks gets the highest certified state in its reach, with its date and no warrant; it surveys all servers only after a sign of a halt.
+---
+
+# The last known state
+
+With one site of four validators down, the app said "Nothing could be checked" while eight servers held all the data. Rebooted validators that waited for an absent one refused every client.
+A query about the past waited for its whole timeout. The proof of a stall did not help, since it needs 2f + 1 running validators, carries only rows that fit one reply, and cannot exist among 3f + 1.
+
+## The design
+
+A reply for the last known state goes through `Client::accept`, and only its age is not judged. [The module's essay](../crates/client/src/light_client/last_known.rs) has the rest.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How does the client skip the age? | A flag on the requests of one private handle | `Limits::undated` sets no floor and skips the cross-check. A second client beside the first would merge two floors with no lineage between them. |
+| Does the answer raise the floor? | Yes | Otherwise a donor could see an entry and then not see it. The price is that a liar who alone holds the last certificate can answer once, and then leave that client with nothing until the chain resumes. |
+| How is the highest state found? | A survey of all addresses, which only ranks them | Accepting the survey's replies would have been a second path into the client's memory, and a liar could have raised the floor without serving any query. |
+| When does the client look? | After 0.5 s and a sign of a halt | A timer alone, as first proposed, has every donor on a slow link or in a crowd call twelve servers and download 500 KB. |
+| What is a sign? | A header that is too old, or a 503 from over f servers or twice from one | The first version took any 503. But one server that lags behind a busy chain sends that, just when a survey does most harm. |
+| What if the chain runs after all? | The client waits while the header is under 3 s old and rising | The first version gave up on the current answer after one wait, so a lagging server could have downgraded every slow query. |
+| How does a server know the request? | `?last-known` | `Cache-Control: max-stale` exists, but costs a browser a preflight, and does not wait until the server has caught up. |
+
+A mirror that started in a halt used to wait for a dated header before it pulled any block. It now checks its own header against its upstreams' last known state, follows them, and learns the time of its start later.
+With no upstream in reach, it serves its saved state under the certificate that it has witnessed.
+
+## Figures
+
+These are seconds until the labelled answer, for new clients without a publisher, three runs each. Twelve validators of a development build ran on one machine with 32 cores at a load of about 145, so they are no benchmark.
+The app's times count from the navigation to the fund's balance, which took 0.8 to 1.2 s while the chain ran.
+
+| Fault | Command | Command, about the past | App |
+|---|---|---|---|
+| Four validators killed | 0.1, 1.2, 1.2 | 1.2, 1.2, 1.3 | 2.0, 2.1, 2.2 |
+| Four validators silent | 2.4, 2.4, **3.3** | 2.4, 2.4, 2.4 | 2.9, **3.0**, **3.4** |
+| Eleven rebooted, and waiting | 0.6, 0.6, 0.6 | 0.5, 0.6, 0.6 | 1.3, 1.3, 1.4 |
+
+Beside silent addresses, 2 s of that is a new client's cross-check for retired keys, which was kept whole, and 0.3 s is the survey. So the target of 3 s is missed in some of those runs.
+
+The first part of the WebAssembly grew by 598 bytes in Brotli, for the flag and the count of signs, and the rest by 5,529. The SDK's script holds the wait for a sign, since that decides when the rest is loaded.
+
+## What was left
+
+- **A crowd in a halt was not measured.** Each visitor calls every address once in 30 s, where a proven stall cost one call.
+- **Without a quorum, a restarted validator knows only the certificate that it saved,** which can be a few seconds older than a client's floor. Such a client gets nothing. It could hand its own certificate to the servers.
+- **The rows in the error of a proven stall** are now redundant. They stay because programs that follow the documents read them.
+- **Without the option, a query about the past still waits** for the chain until its timeout.
+- **Among 3f + 1 a stall still cannot be proven,** and [idle traffic among forty](2027-01-10-forty-validators.md) is unchanged. Clients of such a network now get this answer, which needs no stamp.
