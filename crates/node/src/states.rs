@@ -2,6 +2,8 @@
 
 mod catch_up;
 pub mod proof_cache;
+#[cfg(test)]
+mod tests;
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
@@ -265,7 +267,9 @@ impl States {
 
     /// The newest certified state, however old.
     pub fn certified(&self) -> Result<Arc<Newest>, Refusal> {
-        self.stale.load_full().map_or_else(|| self.newest(), Ok)
+        // For a moment after the first current state is published, the stale one is still there.
+        let states = self.stale.load_full().into_iter().chain(self.newest.load_full());
+        states.max_by_key(|state| state.header.height).ok_or(Refusal::CatchingUp)
     }
 
     pub(crate) fn note_executed(&self, header: &Header, state: &State) {

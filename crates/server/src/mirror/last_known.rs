@@ -58,8 +58,4 @@ pub async fn offer_saved(upstreams: Upstreams, service: Service, saved: (Header,
 pub fn offer(service: &Service, header: Header, certificate: &[u8], state: State) {
     service.states.publish_to_validators(header, certificate, state);
     service.states.note_peers_heard();
-    // The follower may have published a current state meanwhile, which this one would hide from other mirrors.
-    if let Ok(newest) = service.states.newest() {
-        service.states.withdraw_from_validators(newest.header.height);
-    }
 }
