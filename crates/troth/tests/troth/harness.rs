@@ -319,7 +319,7 @@ impl Output {
     #[track_caller]
     pub fn expect(&self, status: &str) -> Value {
         assert_eq!(self.statuses(), [status], "{}{}", self.stdout, self.stderr);
-        assert_eq!(self.code == 0, ["verified", "ok", "committed"].contains(&status));
+        assert_eq!(self.code == 0, ["verified", "last-known", "ok", "committed"].contains(&status));
         self.lines().remove(0)
     }
 
