@@ -49,8 +49,7 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
           <span>
             <b>{spoken}</b>{" "}
             <span class="age">
-              {whyOld ||
-                (of.isPartial ? "More of it is on its way." : "No server has proven anything newer.")}
+              {whyOld || (of.isPartial ? "More of it is on its way." : "No server has proven anything newer.")}
             </span>
           </span>
         </div>
