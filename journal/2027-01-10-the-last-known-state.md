@@ -27,22 +27,33 @@ With no upstream in reach, it serves its saved state under the certificate that 
 
 ## Figures
 
-These are seconds until the labelled answer, for new clients without a publisher, three runs each. Twelve validators of a development build ran on one machine with 32 cores at a load of about 145, so they are no benchmark.
+These are seconds until the labelled answer, for new clients without a publisher. Each range is of six runs, three before and three after the last changes. Twelve validators of a development build ran on one machine with 32 cores at a load of 100 to 155, so they are no benchmark.
 The app's times count from the navigation to the fund's balance, which took 0.8 to 1.2 s while the chain ran.
 
 | Fault | Command | Command, about the past | App |
 |---|---|---|---|
-| Four validators killed | 0.1, 1.2, 1.2 | 1.2, 1.2, 1.3 | 2.0, 2.1, 2.2 |
-| Four validators silent | 2.4, 2.4, **3.3** | 2.4, 2.4, 2.4 | 2.9, **3.0**, **3.4** |
-| Eleven rebooted, and waiting | 0.6, 0.6, 0.6 | 0.5, 0.6, 0.6 | 1.3, 1.3, 1.4 |
+| Four validators killed | 0.1 to 1.2 | 0.5 to 1.3 | 1.8 to 2.2 |
+| Four validators silent | 2.3 to 2.4, and once **3.3** | 2.3 to 2.4 | 2.8 to **3.4**, and over 3 in three runs |
+| Eleven rebooted, and waiting | 0.5 to 0.6 | 0.5 to 0.6 | 1.1 to 1.4 |
 
 Beside silent addresses, 2 s of that is a new client's cross-check for retired keys, which was kept whole, and 0.3 s is the survey. So the target of 3 s is missed in some of those runs.
 
-The first part of the WebAssembly grew by 598 bytes in Brotli, for the flag and the count of signs, and the rest by 5,529. The SDK's script holds the wait for a sign, since that decides when the rest is loaded.
+Sixty clients of the SDK counted rows once a second beside three writers, while a site died, all rebooted, eleven waited, and the last returned. In two runs they got 2,138 current answers, 1,441 last known ones and no error.
+Each count equalled that of its height afterwards, and no client's height fell. The slowest last known answers took 8 s and 15 s, in runs that include the time when no server was up. The second figure is at a load of 480.
+
+The first part of the WebAssembly grew by about 600 bytes in Brotli, for the flag and the count of signs, and the rest by 5,900. The SDK's script holds the wait for a sign, since that decides when the rest is loaded.
+
+## A race that the seeded test showed
+
+A mirror logged an honest validator as a liar, in the millisecond in which that validator caught up. `States::certified` preferred the stale state, which is cleared only after the first current one is published. So a new block went out under the header before it. It now takes the higher of the two.
+
+## Storms with listed witnesses
+
+On the consensus code from before this change, 120 storms ran on new seeds from 100000, 100100 and 100200 on: 72 among five validators, 36 among seven and 12 among twelve. None forked or lost a write. They took 42 minutes on two cores of an overloaded machine, so the goal of 2,000 is far off.
 
 ## What was left
 
-- **A crowd in a halt was not measured.** Each visitor calls every address once in 30 s, where a proven stall cost one call.
+- **An appeal's crowd in a halt was not measured.** Each visitor calls every address once in 30 s, where a proven stall cost one call.
 - **Without a quorum, a restarted validator knows only the certificate that it saved,** which can be a few seconds older than a client's floor. Such a client gets nothing. It could hand its own certificate to the servers.
 - **The rows in the error of a proven stall** are now redundant. They stay because programs that follow the documents read them.
 - **Without the option, a query about the past still waits** for the chain until its timeout.
