@@ -303,6 +303,9 @@ impl States {
         let newest = Newest::new(header, certificate, state, self.proofs.next());
         if self.newest.swap(Some(Arc::new(newest))).is_none() {
             tracing::info!(%height, "caught up, and answering");
+        }
+        // A mirror offers its saved state from another thread, which can come after the first current one.
+        if self.stale.load().is_some() {
             self.stale.store(None);
         }
         if !self.is_behind() {

@@ -155,8 +155,9 @@ export class LocalEngine {
     const unlessTimeout = (error: unknown) => isTimeout(error) || Promise.reject(error);
     try {
       const first = await Promise.race([current.catch(unlessTimeout), old.catch(unlessTimeout)]);
-      // Once one has timed out, the other decides. The error of the current query names the servers' faults.
-      return first === true ? await Promise.any([current, old]).catch(() => current) : first;
+      // Once one has timed out, the other decides. If both have, the error of the current query names the servers' faults.
+      const graver = () => old.catch(unlessTimeout).then(() => current);
+      return first === true ? await Promise.any([current, old]).catch(graver) : first;
     } finally {
       drop();
       await over;

@@ -6,25 +6,27 @@
 //! becomes the floor. It changes nothing that the client knows of the time, and so cannot make a later answer pass for current.
 //!
 //! Nothing proves that a state is the last. The [`survey`] makes it so if one honest server in reach has it, and otherwise
-//! the answer's date shows how old it is.
+//! the answer's date shows how old it is. No header is accepted before the survey has ended: under rules 3, only its earlier
+//! date shows that a header is of a history that was given up, and a client that has accepted one stops at the fork for good.
 //!
 //! No [`Warrant`] and no [`PagedQuery`] leaves this module. A transaction takes its reads only from those, so it cannot rest on
 //! a last known answer.
 
 mod survey;
 
-use super::LightClientOn;
+use super::{LightClientOn, cross_check::CrossCheck};
 use crate::{
     Error, Failure, Invalid, Page, PagedQuery, Platform, Progress, RequestTask, Unsent, Warrant,
     request::{Route, Turn},
 };
 use futures_util::future::{Either, join, select};
 use std::{
+    future::Pending,
     pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
-use survey::Survey;
+use survey::{Rank, Survey};
 use troth_model::{Datum, Header, Height, Query, Reply, Timestamp};
 use troth_sql::{Command, Heading, Sql};
 use troth_verify::CertifiedHeader;
@@ -38,6 +40,7 @@ const HALT_MIN: Duration = Duration::from_secs(3);
 const SURVEY_PAUSE: Duration = Duration::from_secs(30);
 /// A liar may show a certificate and keep the state back. The next lower state is asked for after this long.
 const HIGHER_STATE_WAIT: Duration = Duration::from_secs(2);
+const NO_CROSS_CHECK: Option<CrossCheck<Pending<bool>>> = None;
 
 /// Reads from the highest state that was found, or from a later one.
 #[derive(Debug)]
@@ -171,37 +174,41 @@ impl<D: Platform> LightClientOn<D> {
     async fn find_highest_header(&self) -> Result<CertifiedHeader, Error> {
         let now = self.now().steady;
         if self.client().surveyed_at.is_some_and(|at| now < at + SURVEY_PAUSE) {
-            return self.header_from(&[], Height(0), Duration::MAX).await;
+            return self.header_from(&[], Rank::default(), Duration::MAX).await;
         }
-        let (mut survey, mut accepted) = (Survey::begin(self), None);
+        // The survey must not take a rival of a proof that only the home holds so far.
+        self.recall().await?;
+        let (mut survey, deadline) = (Survey::begin(self), now.saturating_add(self.limits().timeout));
         survey.await_first().await;
         // The servers may have been starting. Whichever answers first then need not have the highest state.
         if survey.is_empty() {
-            accepted = Some(self.header_from(&[], Height(0), Duration::MAX).await?);
+            self.header_from(&[], Rank::default(), Duration::MAX).await?;
             survey = Survey::begin(self);
         }
-        let first = survey.servers_from(Height(0));
-        let accept = async {
-            match accepted {
-                Some(header) => Ok(header),
-                None => self.header_from(&first, Height(0), Duration::MAX).await,
+        // Both cross-checks come first, since a request that has little time would cut them short.
+        join(self.await_cross_check(NO_CROSS_CHECK, &AtomicBool::new(true), now, deadline), survey.finish()).await;
+        let header = loop {
+            let Some(rank) = survey.highest() else {
+                break self.header_from(&[], Rank::default(), Duration::MAX).await?;
+            };
+            if self.client().needs_cross_check(rank.time, self.now()) {
+                self.cross_check_at_length(deadline).await;
+                continue;
+            }
+            let servers = survey.servers_from(rank);
+            let may_all_lie = servers.len() <= self.client().selector.faults;
+            let wait = if may_all_lie { HIGHER_STATE_WAIT + 2 * survey.took() } else { Duration::MAX };
+            match self.header_from(&servers, rank, wait).await {
+                Err(error) if may_all_lie && error.suggests_halt() => survey.forget_from(rank),
+                found => break found?,
             }
         };
-        let (header, ()) = join(accept, survey.finish()).await;
-        let mut header = header?;
-        while let Some(height) = survey.highest().filter(|&height| height > header.header().height) {
-            match self.header_from(&survey.servers_from(height), height, HIGHER_STATE_WAIT + 2 * survey.took()).await {
-                Ok(higher) => header = higher,
-                Err(error) if error.suggests_halt() => survey.forget_from(height),
-                Err(error) => return Err(error),
-            }
-        }
         self.client().surveyed_at = Some(now);
         Ok(header)
     }
 
-    /// Accepts a header at `height` or above, and asks the `first` servers before the others.
-    async fn header_from(&self, first: &[usize], height: Height, wait: Duration) -> Result<CertifiedHeader, Error> {
+    /// Accepts no header that is lower or older than `least`, and asks the `first` servers before the others.
+    async fn header_from(&self, first: &[usize], least: Rank, wait: Duration) -> Result<CertifiedHeader, Error> {
         let (timeout, bytes_max) = (self.limits().timeout.min(wait), Reply::BYTES_MAX);
         let route = |server| Route {
             question: None,
@@ -212,7 +219,8 @@ impl<D: Platform> LightClientOn<D> {
         };
         let routes = (0..self.client().selector.servers()).map(route).collect();
         let task = RequestTask::within(timeout, smallest_query(), &self.client(), self.now());
-        let Warrant { header, server, .. } = self.run(task.routed(routes, false).at_least(height)).await?.warrant;
+        let task = task.routed(routes, false).at_least(least.height, least.time);
+        let Warrant { header, server, .. } = self.run(task).await?.warrant;
         self.client().selector.pardon(server);
         Ok(header)
     }

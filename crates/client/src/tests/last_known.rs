@@ -17,7 +17,7 @@ use std::{
     task::Poll,
     time::Duration,
 };
-use troth_model::{Header, Height, Reply, Request};
+use troth_model::{Header, Height, Reply, Request, Timestamp};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// How long the chain has stood still when a test begins.
@@ -157,6 +157,69 @@ fn one_slow_honest_address_keeps_a_new_client_from_believing_retired_keys() {
     });
     assert!(finish(&phone, phone.last_known()).is_err());
     assert_eq!((phone.memory().epoch(), phone.memory().floor()), (1, Height(0)));
+}
+
+/// The long cross-check is not cut short by the little time that a server has to show its state.
+#[test]
+fn a_slower_one_does_so_if_the_state_is_over_a_day_old() {
+    let phone = phone(Limits { timeout: 30 * SECOND, ..Limits::default() }, |stage, call| {
+        let proof = end(stage, 3, 9, false);
+        match call.server {
+            11 if call.target.ends_with("brief") => (4 * SECOND, Ok(proof.header.hash().0.into())),
+            11 if call.target.starts_with("/v1/epochs") => soon(encoded(&proof)),
+            11 => silent(),
+            _ => waiting(stage, call, Script { time: Timestamp(START.0 - 86_400_000), ..Script::at(2) }),
+        }
+    });
+    assert!(finish(&phone, phone.last_known()).is_err());
+    assert_eq!(phone.memory().epoch(), 1);
+}
+
+/// A client that has been used today makes no cross-check, and the survey asks servers that it would have left alone.
+#[test]
+fn a_forged_change_of_committee_that_comes_first_in_the_survey_is_stopped_as_a_fork() {
+    let phone = phone(Limits::default(), |stage, call| waiting(stage, call, Script::at(2)));
+    assert_eq!(height_found(&phone), 2);
+    finish(&phone, phone.platform.sleep_until(60 * SECOND));
+    *phone.platform.servers.borrow_mut() = Box::new(|stage, call| {
+        let (is_liar, mut reply) = (call.server == 0, waiting(stage, call, Script::at(2)).1.unwrap());
+        if Request::decode(&call.body).unwrap().epoch == 0 {
+            Reply::add_epochs(&mut reply, &encoded(&end(stage, 3, if is_liar { 8 } else { 9 }, false)));
+        }
+        (if is_liar { Duration::ZERO } else { SECOND / 10 }, Ok(reply))
+    });
+    phone.prefer(1);
+    assert!(matches!(finish(&phone, phone.last_known()), Err(Unsent::Unanswered(Error::Fork(_)))));
+}
+
+/// Under rules 3 only dates tell two histories apart. The quickest server holds the first, and may show the second to the survey.
+#[test]
+fn a_new_client_takes_no_state_of_a_history_that_was_given_up() {
+    for (given_up_at, honest_calls) in [(20, 0), (3, 0), (20, 1)] {
+        let calls = Cell::new(0);
+        let phone = phone(Limits::default(), move |stage, call| {
+            let second = Script { block_ms: 1, time: START.after(60 * SECOND), ..Script::at(5) };
+            if call.server > 0 {
+                return (SECOND / 10, waiting(stage, call, second).1);
+            }
+            calls.set(calls.get() + u32::from(call.target.contains(Call::LAST_KNOWN)));
+            waiting(stage, call, if calls.get() > honest_calls { Script::at(given_up_at) } else { second })
+        });
+        phone.prefer(0);
+        assert_eq!((height_found(&phone), phone.memory().fork().is_none()), (5, true));
+    }
+}
+
+/// The certificate may hold the liar's own signature, which it has shown to no peer.
+#[test]
+#[should_panic(expected = "LK1:")]
+fn a_liar_that_alone_has_the_last_certificate_cannot_keep_the_state_from_a_client() {
+    let phone =
+        phone(Limits::default(), |stage, call| waiting(stage, call, Script::at(5 + u64::from(call.server == 0))));
+    assert_eq!(height_found(&phone), 6);
+    *phone.platform.servers.borrow_mut() =
+        Box::new(|stage, call| if call.server == 0 { silent() } else { waiting(stage, call, Script::at(5)) });
+    assert!(fall_back(&phone).is_ok(), "LK1: eleven honest servers have nothing to show");
 }
 
 #[test]

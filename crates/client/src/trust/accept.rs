@@ -4,7 +4,9 @@
 use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};
 use std::{sync::Arc, time::Duration};
-use troth_model::{Catalogue, EpochProof, Freshness, Hash, Height, Moment, Reply, Request, Restart, TimeReading};
+use troth_model::{
+    Catalogue, EpochProof, Freshness, Hash, Height, Moment, Reply, Request, Restart, TimeReading, Timestamp,
+};
 use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
 pub(crate) const DETOUR: Duration = Duration::from_millis(100);
@@ -34,6 +36,8 @@ pub(crate) struct Terms {
     pub may_lag: bool,
     /// Whether the header's age is not judged, because the caller has asked for the last known state.
     pub is_last_known: bool,
+    /// The earliest date that such a header may have, since the client has seen a certificate for one of that date.
+    pub dated_from: Timestamp,
 }
 
 impl Terms {
@@ -104,6 +108,7 @@ impl Client {
                 may_overlap,
                 may_lag: true,
                 is_last_known: false,
+                dated_from: Timestamp(0),
             },
         )
     }
@@ -125,6 +130,9 @@ impl Client {
             return Err(Fault::Overtaken);
         }
         let (fix, age) = if terms.is_last_known {
+            if header.header().time < terms.dated_from {
+                return Err(Fault::Stale { got: header.header().height, seen: terms.floor });
+            }
             // No caller sees this age. With it, the header's own date decides whether the longer cross-check is due.
             (self.clock.fix, Duration::ZERO)
         } else if self.limits.undated && terms.freshness == Freshness::Known {

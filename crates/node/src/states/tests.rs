@@ -35,6 +35,8 @@ fn the_last_known_state_is_served_only_once_it_has_all_that_the_peers_have_shown
 fn a_stale_state_never_hides_a_current_one() {
     let (states, state) = started();
     states.publish(header(6), &[], state.clone());
-    states.publish_to_validators(header(5), &[], state);
+    states.publish_to_validators(header(5), &[], state.clone());
     assert_eq!(states.certified().unwrap().header.height, Height(6));
+    states.publish(header(7), &[], state);
+    assert!(states.stale.load().is_none(), "a state that stays pinned would hold up the scrub of erased values");
 }

@@ -45,7 +45,8 @@ pub async fn offer_saved(upstreams: Upstreams, service: Service, saved: (Header,
         let found = light_client(&upstreams).last_known().await;
         match (found.as_ref().map(|found| found.header()), &witnessed) {
             (Ok(found), _) if *found.header() == own => break found.certificate().to_vec(),
-            (Ok(found), _) if found.header().height >= own.height => return,
+            // A later date at a lower height shows that the mirror's history was given up.
+            (Ok(found), _) if found.header().height >= own.height || found.header().time > own.time => return,
             (_, Some(witnessed)) => break witnessed.certificate.clone(),
             (_, None) => {}
         }

@@ -625,6 +625,28 @@ fn nor_does_one_of_a_height_that_the_second_history_has_not_reached() {
     assert!(lag_ms < 3_600_000, "it says that it is {lag_ms} ms behind");
 }
 
+#[test]
+fn a_mirror_that_starts_beside_a_shorter_second_history_serves_no_last_known_state() {
+    let mut site = with_backups_under_rules_3();
+    site.kill(0..4);
+    for server in 0..4 {
+        site.set(server, "block_interval_ms", 1);
+        site.serve(server);
+    }
+    site.mirror(4, &[]);
+    (0..8).for_each(|_| wait_for_blocks(&site, 50));
+    until_ready(&site, 4);
+    site.kill(0..4);
+    until("the mirror has saved its last blocks", || status(&site, 4)["stalled_ms"].as_u64() > Some(8000));
+    crate::mirrors::kill(&site, 4);
+    begin_second_history(&mut site, 4);
+    until_ready(&site, 0);
+    site.mirror(4, &[]);
+    until("the mirror is ahead", || said(&site, 4).contains("which no upstream has reached"));
+    let options = ["--last-known", "--timeout", "4", "--server", &url(&site, 4), "--home", "new"];
+    site.sql_with(&options, "SELECT id FROM entries").expect("timeout");
+}
+
 /// The first repetition finds the fork, and the second finds its evidence in the home.
 #[test]
 fn an_import_whose_rows_were_lost_with_their_history_stops_at_the_fork() {

@@ -11,7 +11,7 @@ use std::{
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
-use troth_model::{Header, Height, Query, Reply, Request};
+use troth_model::{Header, Height, Query, Reply, Request, Timestamp};
 
 /// How long silent addresses are awaited once f + 1 servers have answered, of which one is honest, and while fewer have.
 /// On a slow link it is twice the time that the last of those answers took.
@@ -21,9 +21,24 @@ const WAIT_FOR_ENOUGH: Duration = Duration::from_secs(2);
 /// The place that was called, and its reply.
 type Returned = (usize, Result<Delivery, Fault>);
 
+/// Dates rise with the height within one history. Of two histories, the one that was given up may be the longer, but it is the older.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    pub time: Timestamp,
+    pub height: Height,
+}
+
+impl Rank {
+    fn of(header: &Header) -> Self {
+        Self { time: header.time, height: header.height }
+    }
+}
+
 pub(super) struct Survey<'a, D, F> {
     light_client: &'a LightClientOn<D>,
     calls: Vec<Pin<Box<F>>>,
+    /// The client's epoch when the calls were made.
+    epoch: u64,
     began: Duration,
     until: Duration,
     /// How long the latest answer took.
@@ -35,12 +50,12 @@ pub(super) struct Survey<'a, D, F> {
 impl<'a, D: Platform> Survey<'a, D, ()> {
     pub fn begin(light_client: &'a LightClientOn<D>) -> Survey<'a, D, impl Future<Output = Returned> + use<'a, D>> {
         let (began, timeout) = (light_client.now().steady, light_client.limits().timeout);
-        let (body, servers) = {
+        let (body, epoch, servers) = {
             let client = light_client.client();
             let trust = client.signature_cache.trust();
             let request = Request::new(client.memory.floor(), client.memory.catalogue.hash(), smallest_query());
             let request = Request { epoch: trust.epoch(), history: trust.history().later_name(), ..request };
-            (request.encode(), client.selector.servers())
+            (request.encode(), trust.epoch(), client.selector.servers())
         };
         let buffers = Arc::new(Buffers::default());
         let call = |server| {
@@ -49,7 +64,7 @@ impl<'a, D: Platform> Survey<'a, D, ()> {
             Box::pin(async move { (server, light_client.call_place(call, &AtomicUsize::new(0), &buffers).await) })
         };
         let (calls, until) = ((0..servers).map(call).collect(), began + timeout / 4);
-        Survey { light_client, calls, began, until, took: Duration::ZERO, found: Vec::new() }
+        Survey { light_client, calls, epoch, began, until, took: Duration::ZERO, found: Vec::new() }
     }
 }
 
@@ -88,8 +103,8 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
 
     fn certified_header(&self, delivery: &Delivery) -> Option<Header> {
         let (reply, mut client) = (Reply::decode(&delivery.body).ok()?, self.light_client.client());
-        // Rivals of known proofs are left to the requests that follow, which judge whole replies.
-        _ = client.follow(reply.epochs, u64::MAX);
+        // Later requests ask from the epoch that the first proof leads to, so no other reply would bring its rival.
+        _ = client.follow(reply.epochs, self.epoch);
         client.signature_cache.certify(reply.header.clone(), reply.certificate).ok().and(Some(reply.header))
     }
 
@@ -102,16 +117,16 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
     }
 
     /// Retired keys could sign a header of any height, so only those of the newest epoch count.
-    pub fn highest(&self) -> Option<Height> {
+    pub fn highest(&self) -> Option<Rank> {
         let trust = self.light_client.client().signature_cache.trust();
-        self.found.iter().filter(|(_, header)| trust.is_current(header)).map(|(_, header)| header.height).max()
+        self.found.iter().filter(|(_, header)| trust.is_current(header)).map(|(_, header)| Rank::of(header)).max()
     }
 
-    pub fn servers_from(&self, height: Height) -> Vec<usize> {
-        self.found.iter().filter(|(_, header)| header.height >= height).map(|&(server, _)| server).collect()
+    pub fn servers_from(&self, rank: Rank) -> Vec<usize> {
+        self.found.iter().filter(|(_, header)| Rank::of(header) >= rank).map(|&(server, _)| server).collect()
     }
 
-    pub fn forget_from(&mut self, height: Height) {
-        self.found.retain(|(_, header)| header.height < height);
+    pub fn forget_from(&mut self, rank: Rank) {
+        self.found.retain(|(_, header)| Rank::of(header) < rank);
     }
 }
