@@ -18,7 +18,7 @@ mod slotted_retries;
 
 use crate::{
     Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Stall, Warrant, WinningCall,
-    trust::accept::Terms, turns,
+    reaction::Cause, trust::accept::Terms, turns,
 };
 use bytes::Bytes;
 pub(crate) use route::{Route, SMALL_PAGE_HALVINGS, Turn};
@@ -749,7 +749,7 @@ impl<Q: Question> RequestTask<Q> {
 
     fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
         let (place, &Terms { sent, freshness, .. }) = self.called(server);
-        let is_sign = self.is_sign_of_halt(place, &fault, client.selector.faults);
+        let is_sign = self.is_sign_of_halt(client, now, place, &fault);
         client.signs_of_halt = client.signs_of_halt.wrapping_add(is_sign.into());
         if matches!(fault, Fault::Overtaken | Fault::Unlinked(_)) {
             client.memory.turns.claim(self.began_at, self.overtaken, now.steady - sent.steady, now);
@@ -815,12 +815,14 @@ impl<Q: Question> RequestTask<Q> {
     }
 
     /// See [`crate::LightClientOn::signs_of_halt`]. The attempt at `place` has yet to be given its `fault`.
-    fn is_sign_of_halt(&self, place: usize, fault: &Fault, faults: usize) -> bool {
+    fn is_sign_of_halt(&self, client: &Client, now: Now, place: usize, fault: &Fault) -> bool {
         let was_refused = |attempt: &Attempt| matches!(attempt.fault, Some(Fault::Refused { status: 503, .. }));
         match fault {
             Fault::Refused { status: 503, .. } => {
-                was_refused(&self.attempts[place])
-                    || self.attempts.iter().filter(|one| was_refused(one)).count() >= faults
+                // Once earlier requests have found that, this one leaves seconds between its calls.
+                client.selector.is_widespread(Cause::Chain, now.steady)
+                    || was_refused(&self.attempts[place])
+                    || self.attempts.iter().filter(|one| was_refused(one)).count() >= client.selector.faults
             }
             _ => matches!(fault, Fault::TooOld { .. }),
         }

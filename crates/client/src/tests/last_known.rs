@@ -135,6 +135,16 @@ fn it_takes_the_highest_state_within_3_s_beside_a_silent_site_and_never_goes_bac
 }
 
 #[test]
+fn later_queries_do_not_wait_for_many_refusals_again() {
+    let phone = phone(Limits::default(), |stage, call| waiting(stage, call, Script::at(5)));
+    assert_eq!(height_found(&phone), 5);
+    let began = phone.platform.steady.get();
+    assert_eq!(height_found(&phone), 5);
+    let took = phone.platform.steady.get() - began;
+    assert!(took < SECOND, "{took:?}");
+}
+
+#[test]
 fn a_liar_gains_nothing_by_a_false_certificate_or_by_one_whose_state_it_keeps_back() {
     let phone = phone(Limits::default(), |stage, call| match call.server {
         0 => waiting(stage, call, Script { signers: 8, ..Script::at(20) }),
