@@ -58,3 +58,17 @@ On the consensus code from before this change, 120 storms ran on new seeds from 
 - **The rows in the error of a proven stall** are now redundant. They stay because programs that follow the documents read them.
 - **Without the option, a query about the past still waits** for the chain until its timeout.
 - **Among 3f + 1 a stall still cannot be proven,** and [idle traffic among forty](2027-01-10-forty-validators.md) is unchanged. Clients of such a network now get this answer, which needs no stamp.
+
+## An independent review
+
+| What broke | How it showed | The fix |
+|---|---|---|
+| Under rules 3, a new client took the state of a history that was given up, and then stopped at the fork for good. Until this change, the header's age had ruled that out. | One quick server with the first history was enough, whether that was the longer or the shorter. | The survey ranks by date, no header is accepted before it ends, and none that is dated before the best. Both cross-checks run first, with their whole time. |
+| An honest mirror served such a state beside a shorter second history. | On real processes, it answered from height 424 of the lost history. | It offers nothing if an upstream has a later date. |
+| The survey took the first proof of an epoch and dropped its rivals, so retired keys had only to answer first. | A client that made no cross-check followed the forged committee. | The survey shows the fork. |
+| Beside rebooted validators, a client that had lived through the halt took 6 to 8 s for each query. | Once over f servers have refused, it calls only every 2 s, and each query counted its refusals anew. The proxy failed at a `statement_timeout` of 6 s. | Refusals of earlier queries count. |
+| A mirror's saved state could stay pinned, if it was offered just after the first current one. | By reading. | Every current state frees it. |
+| In a proven stall, JavaScript reported the stall in place of the last known query's own error. | By reading. | The graver error wins, as in Rust. |
+
+LK1 is left: a faulty validator can keep its own signature of the last header from its peers, and so have the only certificate. The fix is for clients to hand that certificate to honest servers, which have the state.
+Dates cannot tell the histories apart if the first ran on clocks that were far ahead. Rules 4 do not depend on them.
