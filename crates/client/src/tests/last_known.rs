@@ -169,20 +169,22 @@ fn one_slow_honest_address_keeps_a_new_client_from_believing_retired_keys() {
     assert_eq!((phone.memory().epoch(), phone.memory().floor()), (1, Height(0)));
 }
 
-/// The long cross-check is not cut short by the little time that a server has to show its state.
+/// A few servers have little time to show their state. That must not cut short the cross-check, nor the long one for an old state.
 #[test]
-fn a_slower_one_does_so_if_the_state_is_over_a_day_old() {
-    let phone = phone(Limits { timeout: 30 * SECOND, ..Limits::default() }, |stage, call| {
-        let proof = end(stage, 3, 9, false);
-        match call.server {
-            11 if call.target.ends_with("brief") => (4 * SECOND, Ok(proof.header.hash().0.into())),
-            11 if call.target.starts_with("/v1/epochs") => soon(encoded(&proof)),
-            11 => silent(),
-            _ => waiting(stage, call, Script { time: Timestamp(START.0 - 86_400_000), ..Script::at(2) }),
-        }
-    });
-    assert!(finish(&phone, phone.last_known()).is_err());
-    assert_eq!(phone.memory().epoch(), 1);
+fn a_slower_one_does_so_if_only_the_liars_answer_the_survey() {
+    for (age_ms, delay) in [(0, 3 * SECOND / 2), (86_400_000, 4 * SECOND)] {
+        let phone = phone(Limits { timeout: 30 * SECOND, ..Limits::default() }, move |stage, call| {
+            let proof = end(stage, 3, 9, false);
+            match call.server {
+                11 if call.target.ends_with("brief") => (delay, Ok(proof.header.hash().0.into())),
+                11 if call.target.starts_with("/v1/epochs") => (delay, Ok(encoded(&proof))),
+                3.. => silent(),
+                _ => waiting(stage, call, Script { time: Timestamp(START.0 - age_ms), ..Script::at(2) }),
+            }
+        });
+        assert!(finish(&phone, phone.last_known()).is_err());
+        assert_eq!(phone.memory().epoch(), 1);
+    }
 }
 
 /// A client that has been used today makes no cross-check, and the survey asks servers that it would have left alone.
@@ -216,7 +218,8 @@ fn a_new_client_takes_no_state_of_a_history_that_was_given_up() {
             waiting(stage, call, if calls.get() > honest_calls { Script::at(given_up_at) } else { second })
         });
         phone.prefer(0);
-        assert_eq!((height_found(&phone), phone.memory().fork().is_none()), (5, true));
+        let found = finish(&phone, phone.last_known()).unwrap();
+        assert_eq!((found.header().header().height, phone.memory().fork().is_none()), (Height(5), true));
     }
 }
 
