@@ -72,3 +72,7 @@ On the consensus code from before this change, 120 storms ran on new seeds from 
 
 LK1 is left: a faulty validator can keep its own signature of the last header from its peers, and so have the only certificate. The fix is for clients to hand that certificate to honest servers, which have the state.
 Dates cannot tell the histories apart if the first ran on clocks that were far ahead. Rules 4 do not depend on them.
+
+What held: three writers and 36 readers of the command, the proxy and the SDK ran while four of twelve validators died, returned and fell silent, and then while all lost power and eleven waited.
+Two runs, the second after the last fix, gave 5,062 answers whose rows were compared with their heights afterwards. None was wrong, no client's height fell, and no last known answer lacked a write that had been confirmed a second before it was asked for.
+No strict client, plain query or transaction got one. Beside the waiting validators, the 95th percentile fell from 6.2 s to 0.8 s. In each kind of halt the slowest answers still took 5 to 8 s in the second run, at a load of 150 on 32 cores.
