@@ -1,16 +1,19 @@
 //! Warns at a start if this server has less than the network's capacity, or one member's quota or a state sync could fill it.
 //! `docs/quotas.md` explains the figures.
 
-use std::path::Path;
+use std::{os::unix::fs::MetadataExt, path::Path};
 use troth_database::{Database, MemoryBudget, Quota, State, StoreError, capacity_needed, most_memory_for};
 use troth_model::Capacity;
 use troth_trie::DiskStore;
 
+use super::low_disk::free_bytes_at;
 use crate::folder::{DATA, STATE};
 use troth_node::Limits;
 
 const MB: u64 = 1_000_000;
 const STATE_SYNC_BYTES_PER_STATE_BYTE: u64 = 2;
+/// The unit of [`MetadataExt::blocks`].
+const SECTOR_BYTES: u64 = 512;
 
 /// It only warns: a server that refused to start would be as lost to the network as one that is full.
 pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> Result<(), StoreError> {
@@ -34,8 +37,7 @@ pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> 
             );
         }
     };
-    let disk = rustix::fs::statvfs(dir.join(STATE));
-    let free_disk = disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+    let free_disk = free_bytes_at(&dir.join(STATE)).unwrap_or(u64::MAX);
     lack("free disk", bytes.saturating_mul(Quota::DISK_BYTES_PER_BYTE), free_disk);
     let interiors_bytes = database.usage().fixed_bytes.saturating_add(most_memory_for(state.catalogue(), bytes));
     lack("memory", interiors_bytes.saturating_mul(MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE), limits.memory_bytes);
@@ -58,9 +60,10 @@ pub fn warn(dir: &Path, database: &Database, state: &State, limits: &Limits) -> 
 /// A state sync keeps the old state until it has a whole new one, which may be larger.
 pub fn state_sync_shortage(dir: &Path) -> Option<(u64, u64)> {
     let state = dir.join(STATE).join(DiskStore::FILE_NAME).metadata().ok()?;
-    let disk = rustix::fs::statvfs(dir.join(DATA)).ok()?;
-    let needed = state.len().saturating_mul(STATE_SYNC_BYTES_PER_STATE_BYTE) / MB;
-    let present = disk.f_bavail.saturating_mul(disk.f_frsize) / MB;
+    // Packing leaves holes in the file, which a copy does not have.
+    let state_bytes = state.len().min(state.blocks().saturating_mul(SECTOR_BYTES));
+    let needed = state_bytes.saturating_mul(STATE_SYNC_BYTES_PER_STATE_BYTE) / MB;
+    let present = free_bytes_at(&dir.join(DATA))? / MB;
     (needed > present).then_some((needed, present))
 }
 

@@ -43,12 +43,15 @@ pub async fn keep_room(dir: PathBuf, service: Service) {
 }
 
 /// The state and the log may be on different volumes.
-#[allow(clippy::useless_conversion, reason = "these numbers have 32 bits on some systems")]
 fn free_bytes(dir: &Path) -> Option<u64> {
-    let volumes = [STATE, LOG].into_iter().filter_map(|name| statvfs(&dir.join(name)).ok());
-    // Some file systems know no size.
-    let volumes = volumes.filter(|disk| disk.blocks() > 0);
-    volumes.map(|disk| u64::from(disk.blocks_available()).saturating_mul(disk.fragment_size().into())).min()
+    [STATE, LOG].into_iter().filter_map(|name| free_bytes_at(&dir.join(name))).min()
+}
+
+/// Some file systems know no size.
+#[allow(clippy::useless_conversion, reason = "these numbers have 32 bits on some systems")]
+pub(super) fn free_bytes_at(path: &Path) -> Option<u64> {
+    let disk = statvfs(path).ok().filter(|disk| disk.blocks() > 0)?;
+    Some(u64::from(disk.blocks_available()).saturating_mul(disk.fragment_size().into()))
 }
 
 /// A member that has used up its quota is not among them, since it is owed the receipts that say so.

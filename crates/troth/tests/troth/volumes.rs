@@ -1,13 +1,14 @@
 //! A server's data may lie on other volumes than its folder, and those may come late.
 
 use crate::{
+    faulty_machine::Fault,
     harness::{Site, payment, until},
     mirrors::{said, status, wait_for_blocks},
     rejoining::files_in,
     restores::{shell, until_ready},
 };
 use serde_json::json;
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{fs, io::Write, os::unix::fs::MetadataExt};
 
 const WAITS: &str = "needs a state from its peers";
 
@@ -106,14 +107,19 @@ fn each_backup_is_a_whole_copy_though_the_data_is_behind_a_link() {
 }
 
 #[test]
-fn a_server_warns_if_it_has_no_room_for_a_state_sync() {
+fn a_server_warns_if_it_has_no_room_for_a_state_sync_and_counts_no_holes() {
     let mut site = Site::openhand(4);
     site.kill([0]);
-    // The hole takes no room.
-    let disk = rustix::fs::statvfs(site.path("")).unwrap();
-    let state = fs::File::options().write(true).open(site.path("net/server-0/data/state/segments")).unwrap();
-    state.set_len(disk.f_blocks * disk.f_frsize).unwrap();
-    site.serve_aloud(0);
-    until_ready(&site, 0);
-    assert!(said(&site, 0).contains("a state sync can need"));
+    // The file has 20 MB more of blocks, and then a hole of a gigabyte.
+    let mut state = fs::File::options().append(true).open(site.path("net/server-0/data/state/segments")).unwrap();
+    state.write_all(&Vec::from_iter((0..2_500_000).flat_map(|_| rand::random::<[u8; 8]>()))).unwrap();
+    state.set_len(1 << 30).unwrap();
+    state.sync_all().unwrap();
+    for (free_bytes, warns) in [(100_000_000, false), (35_000_000, true)] {
+        site.set_fault(0, Fault::FreeDiskBytes, free_bytes);
+        site.serve_on_faulty_machine(0);
+        until_ready(&site, 0);
+        assert_eq!(said(&site, 0).contains("a state sync can need"), warns, "{}", said(&site, 0));
+        site.kill([0]);
+    }
 }
