@@ -75,11 +75,7 @@ impl Snapshot {
         if writer.anchor.as_ref().is_none_or(|(anchor, _)| anchor != header) || state.height() != header.height {
             return Err(StoreError::Damaged("it is a copy of another state".into()));
         }
-        for (shape, root) in state.0.schema.shapes.iter().zip(&state.0.roots) {
-            if !root.scrub(shape, &state.0.storage)?.is_empty() {
-                return Err(StoreError::Damaged("a segment does not match its checksum".into()));
-            }
-        }
+        state.check_checksums(&|_, _| {})?;
         let mut snapshot = Self::new(writer, header.clone(), state, Vec::new());
         if finished.is_none() {
             const WHAT: &str = "progress of a snapshot";

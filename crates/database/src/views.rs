@@ -166,18 +166,20 @@ fn visit_changed_rows(
     let changed_at = if is_live { ColumnId::SINCE } else { ColumnId::UNTIL };
     let is_wanted = |bytes: &[u8]| {
         let mut summary = Summary::default();
-        shape.layout().read(&mut Reader(bytes), &mut summary)?;
-        Ok(summary.bounds(changed_at).is_none_or(|bounds| is_later(bounds.greatest)))
+        after.is_none()
+            || shape.layout().read(&mut Reader(bytes), &mut summary).is_err()
+            || summary.bounds(changed_at).is_none_or(|bounds| is_later(bounds.greatest))
+    };
+    let has_changed = |bytes: &[u8]| {
+        let mut versions = row::Cells::new();
+        row::read_columns(&shape.table.columns[..ColumnId::HIDDEN], &mut Reader(bytes), &mut versions)?;
+        Ok(is_later(row::cell(&versions, changed_at)) && (is_live || !is_later(row::cell(&versions, ColumnId::SINCE))))
     };
     let mut batch = Vec::new();
     let mut batch_bytes = 0;
-    state.visit_rows(trie, &is_wanted, &mut |bytes| {
-        let mut versions = row::Cells::new();
-        row::read_columns(&shape.table.columns[..ColumnId::HIDDEN], &mut Reader(bytes), &mut versions)?;
-        if is_later(row::cell(&versions, changed_at)) && (is_live || !is_later(row::cell(&versions, ColumnId::SINCE))) {
-            batch.push(bytes.to_vec());
-            batch_bytes += size_of::<Vec<u8>>() + bytes.len();
-        }
+    state.visit_rows(trie, is_wanted, has_changed, |bytes| {
+        batch_bytes += size_of::<Vec<u8>>() + bytes.len();
+        batch.push(bytes);
         if batch_bytes < BATCH_BYTES {
             return Ok(());
         }

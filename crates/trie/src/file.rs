@@ -4,6 +4,7 @@
 //! beside it, so a lost or misplaced write is noticed just as a flipped bit is. Its blocks are used again only after all its
 //! owners have been dropped *and* a later save has become durable, so a crash always finds the last save intact.
 
+mod checksums;
 mod owners;
 mod packing;
 mod space;
@@ -164,11 +165,7 @@ impl File {
             false => self.store.read_cached(location.offset(), bytes),
         };
         read_budget::read(|may_wait| read(may_wait).map_err(StoreError::of_read))?;
-        if xxh3_64(bytes) != location.checksum {
-            let offset = location.offset();
-            return Err(StoreError::Damaged(format!("the bytes at offset {offset} do not match their checksum")));
-        }
-        Ok(())
+        location.check(bytes)
     }
 
     pub fn sync(&self) -> Result<(), StoreError> {
@@ -204,7 +201,16 @@ impl File {
     }
 
     /// Ends recovery. There is a pointer for each owner in memory. Every block that they do not lead to is free.
-    pub fn free_all_but(&self, mut pointers: Vec<Pointer>) -> Result<(), StoreError> {
+    pub fn free_all_but(&self, pointers: Vec<Pointer>) -> Result<(), StoreError> {
+        let mut used = self.reached_from(pointers)?;
+        let mut owners = lock(&self.owners);
+        used.dedup_by(|later, first| (later == first).then(|| owners.add(*first)).is_some());
+        *lock(&self.free) = FreeSpace::around(RESERVED_BYTES, used.iter().map(Location::bytes))?;
+        Ok(())
+    }
+
+    /// The extents that `pointers` lead to, directly or through lists. They are in the order of the file, once for each owner.
+    fn reached_from(&self, mut pointers: Vec<Pointer>) -> Result<Vec<Location>, StoreError> {
         const LISTS_READ_AT_ONCE: usize = 512;
         let mut used = Vec::new();
         let mut lists = Vec::new();
@@ -221,10 +227,7 @@ impl File {
         }
 
         used.par_sort_unstable_by_key(Location::offset);
-        let mut owners = lock(&self.owners);
-        used.dedup_by(|later, first| (later == first).then(|| owners.add(*first)).is_some());
-        *lock(&self.free) = FreeSpace::around(RESERVED_BYTES, used.iter().map(Location::bytes))?;
-        Ok(())
+        Ok(used)
     }
 
     /// Frees the blocks of dropped extents. Call it just after a save has become durable.
@@ -262,6 +265,15 @@ impl Location {
         let start = (offset % BLOCK_BYTES as u64) as u32;
         let length = IS_PACKED | start << PACKED_LENGTH_BITS | bytes.len() as u32;
         Self { first_block: block_at(offset), length, checksum: xxh3_64(bytes) }
+    }
+
+    /// Fails unless these are the `bytes` that were written here.
+    fn check(self, bytes: &[u8]) -> Result<(), StoreError> {
+        if xxh3_64(bytes) != self.checksum {
+            let offset = self.offset();
+            return Err(StoreError::Damaged(format!("the bytes at offset {offset} do not match their checksum")));
+        }
+        Ok(())
     }
 
     pub fn is_packed(self) -> bool {

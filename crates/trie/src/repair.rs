@@ -2,7 +2,7 @@
 
 use crate::{
     Root, Shape, Storage, StoreError, bits,
-    interior::{PagePlace, Tree},
+    interior::{PagePlace, Pins, Tree},
     merge::merge,
     storage::Access,
     waiting::NetChange,
@@ -26,6 +26,16 @@ impl DamagedSegment {
             Tree::Comb(comb) => comb.could_hold(key),
             segment => segment.label().covers(key),
         }
+    }
+}
+
+impl Storage {
+    /// Fails unless all that the saved `roots` have on the disk matches its checksums. It is far quicker than [`Root::scrub`],
+    /// but does not tell which rows are lost. It tells `report` how many parts it has read, and of how many.
+    pub fn check_checksums(&self, roots: &[Root], report: &(dyn Fn(u64, u64) + Sync)) -> Result<(), StoreError> {
+        let pins = Pins::default();
+        let pointers = roots.iter().flat_map(|root| root.segments(&pins)).flat_map(|segment| segment.pointers());
+        self.file.check_all(pointers.collect(), report)
     }
 }
 

@@ -29,7 +29,7 @@ const SIDE_BYTES: usize = 256;
 
 /// Keeps alive the parts of segments that one reader has opened, so that nodes can be plain references.
 pub struct Walk<'a> {
-    access: Access<'a>,
+    pub(crate) access: Access<'a>,
     opened: Held<Arc<Expanded>, 16>,
     pages: Held<Nodes, 16>,
     combs: Held<OpenComb, 0>,

@@ -31,17 +31,21 @@ pub fn changes(
         let primary = state.0.schema.trie_number(shape.id.table, 0, era);
         let shape = &state.0.schema.shapes[state.0.schema.trie_number(shape.id.table, shape.id.index, era)];
         let holds = |row: &[Cell]| shape.index().holds(row) && partial.iter().all(|build| build.covers(shape, row));
-        state.visit_rows(primary, &|_| Ok(true), &mut |bytes| {
-            if holds(&row::decode(&shape.table, bytes)?) {
-                batch.push(bytes.to_vec());
+        let is_taken = |bytes: &[u8]| Ok(holds(&row::decode(&shape.table, bytes)?));
+        state.visit_rows(
+            primary,
+            |_| true,
+            is_taken,
+            |bytes| {
                 batch_bytes += BYTES_PER_ROW + bytes.len();
-            }
-            if batch_bytes < BATCH_BYTES {
-                return Ok(());
-            }
-            batch_bytes = 0;
-            merge_batch(std::mem::take(&mut batch))
-        })?;
+                batch.push(bytes);
+                if batch_bytes < BATCH_BYTES {
+                    return Ok(());
+                }
+                batch_bytes = 0;
+                merge_batch(std::mem::take(&mut batch))
+            },
+        )?;
     }
     merge_batch(batch)
 }

@@ -16,8 +16,9 @@
 use super::Journal;
 use crate::{
     Root, Shape, Storage, StoreError, bits,
-    file::Location,
+    file::{BLOCK_BYTES, Location},
     interior::{InteriorPage, OpenPage, PagePlace, Pins, Tree},
+    run::Item,
     segment::{Contents, Image, ImageBytes, LoadedImage, Segment, Spill, Tail},
     storage::Access,
 };
@@ -264,8 +265,16 @@ impl Scrub {
         let Some(image) = contents.image.as_ref().filter(|_| !is_exact && self.erased.concern(access.shape)) else {
             return Ok(None);
         };
-        let bytes = image.read(access)?;
-        self.bytes += bytes.0.len() as u64;
+        let loaded = image.load(&access.storage.file)?;
+        self.bytes += u64::from(segment.base.bytes).max(BLOCK_BYTES as u64);
+        // A base without a patch has only rows that the trie still has, so it need not be decoded.
+        if contents.patch.is_none()
+            && let Some(packed) = loaded.columns()
+            && !self.is_among(access.shape, &packed.tail_rows()?.unwrap_or_default().1.items())?
+        {
+            return Ok(None);
+        }
+        let bytes = loaded.into_bytes(access.shape)?;
         let rewritten = |bytes: Vec<u8>| {
             let image = Image::in_memory(access.storage, ImageBytes(bytes.into()), image.filter.clone());
             Some(Contents { image: Some(image), ..contents.clone() })
@@ -293,7 +302,11 @@ impl Scrub {
         let image = LoadedImage::Shared(ImageBytes(image.to_vec().into()));
         let tail = image.tail(shape)?;
         let tail_items = if tail.0.is_empty() { Default::default() } else { tail.read()?.1 };
-        for item in image.base()?.iter().chain(tail_items.iter()) {
+        Ok(self.is_among(shape, &image.base()?)? || self.is_among(shape, &tail_items)?)
+    }
+
+    fn is_among(&self, shape: &Shape, items: &[Item]) -> Result<bool, Malformed> {
+        for item in items {
             if self.erased.contain(shape, item.row)? {
                 return Ok(true);
             }

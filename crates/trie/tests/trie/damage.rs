@@ -31,7 +31,12 @@ fn damage_in_any_block_is_harmless_or_reported_and_a_damaged_segment_can_be_repa
             store.corrupt(block * BLOCK_BYTES + writer.random.random_range(0..64));
             // A recovery that succeeds has the last saved state: `recover` accepts no other.
             match World::recover(store, world.budget, &[&world.state]) {
-                Ok(recovered) => in_segments.fetch_add(repair(recovered), Relaxed),
+                Ok(recovered) => {
+                    let checked = recovered.storage.check_checksums(&recovered.state.roots, &|_, _| {});
+                    let repaired = repair(recovered);
+                    assert_eq!(matches!(checked, Err(StoreError::Damaged(_))), repaired > 0, "block {block}");
+                    in_segments.fetch_add(repaired, Relaxed)
+                }
                 Err(StoreError::Damaged(_)) if block >= 2 => in_journal.fetch_add(1, Relaxed),
                 Err(error) => panic!("block {block}: {error}"),
             };

@@ -23,6 +23,8 @@ pub struct Backup {
     pub state: State,
     /// That of the anchor's own header, if the backup has it.
     pub certificate: Option<Vec<u8>>,
+    /// Whether its file may still have values that have been erased.
+    pub needs_scrub: bool,
     may_be_stale: bool,
 }
 
@@ -30,7 +32,7 @@ pub struct Backup {
 /// writes nothing.
 pub fn check(dir: &Path, network: &Network, report: Report) -> Result<Contents, Error> {
     let backup = Backup::open(dir, network)?;
-    backup.read(IndexRange::all_to_copy(backup.state.catalogue()), report, |_| Ok(()))?;
+    backup.check_rows(report)?;
     folder::check_network(dir, network)?;
     backup.contents()
 }
@@ -59,7 +61,21 @@ impl Backup {
             return Err(BackupError::damaged("its state is not the one that its header names"));
         }
         let certificate = proof.later_headers.is_empty().then_some(proof.certificate);
-        Ok(Self { anchor, start, state, certificate, may_be_stale: proof.may_be_stale })
+        let needs_scrub = database.unscrubbed_erasures() > 0;
+        Ok(Self { anchor, start, state, certificate, needs_scrub, may_be_stale: proof.may_be_stale })
+    }
+
+    /// Hashes every row up to the certified root.
+    pub fn check_rows(&self, report: Report) -> Result<(), Error> {
+        self.read(IndexRange::all_to_copy(self.state.catalogue()), report, |_| Ok(()))
+    }
+
+    /// Finds any damage to rows that were hashed when they were written, but not a forgery.
+    pub fn check_checksums(&self, report: Report) -> Result<(), Error> {
+        let entries = self.state.entries()?;
+        let in_entries =
+            |done: u64, all: u64| report((entries as f64 * done as f64 / all as f64) as u64, Some(entries));
+        Ok(self.state.check_checksums(&in_entries).map_err(BackupError::of_store)?)
     }
 
     /// Hands `take` the verified chunks of `ranges`, a few at a time.

@@ -18,7 +18,7 @@ use troth_database::{MemoryBudget, Snapshot};
 use troth_model::{Catalogue, EpochProof, Header, HeaderId, Height, Network, ServerAddress, wire::Reader};
 use troth_trie::DiskStore;
 
-use super::{BackupError, Contents, Report, STATE, STATE_DRAFT, check, folder, proof::Proof};
+use super::{BackupError, Contents, Report, STATE, STATE_DRAFT, folder, proof::Proof, read::Backup};
 use crate::{
     Error,
     folder::cannot,
@@ -68,7 +68,7 @@ struct Taking<'a> {
     progress: Progress,
 }
 
-/// Makes a backup of `network` in `dir`, or finishes and updates the one that is there, and then checks all of it. It also
+/// Makes a backup of `network` in `dir`, or finishes and updates the one that is there, and then checks it. It also
 /// returns how many bytes of the state it has fetched.
 ///
 /// The backup has every write that was confirmed before the call, unless it [may be stale](Contents::may_be_stale).
@@ -97,10 +97,8 @@ pub async fn take(
     if taking.earlier_backup()?.is_none_or(|(header, _)| header.height < offer.height()) {
         taking.advance(offer, target, old.is_none()).await?;
     }
-    let store = taking.store()?;
-    blocking(move || troth_database::scrub(store, BUDGET).map_err(BackupError::of_store)).await?;
-    // An update reads only what has changed, so nothing else would notice that the rest has been damaged.
-    let contents = block_in_place(|| check(dir, network, checked))?;
+    let is_update = matches!(old, Some((_, true)));
+    let contents = block_in_place(|| taking.scrub_and_check(is_update, checked))?;
     // Those addresses have just worked. Validators that restore this backup must not be handed the proof of a later epoch.
     if uses_listed_servers && taking.servers.signature_cache().listed().epoch() <= contents.header.epoch {
         folder::update_network(dir, network)?;
@@ -112,6 +110,20 @@ pub async fn take(
 impl Taking<'_> {
     fn store(&self) -> Result<Arc<DiskStore>, Error> {
         Ok(Arc::new(DiskStore::open(&self.dir.join(STATE))?))
+    }
+
+    /// An update has hashed the rows that it wrote, and earlier runs the rest. But nothing else would notice that any have been
+    /// damaged since, so it reads them all.
+    fn scrub_and_check(&self, is_update: bool, report: Report) -> Result<Contents, Error> {
+        let mut backup = Backup::open(self.dir, self.network)?;
+        if backup.needs_scrub {
+            drop(backup);
+            troth_database::scrub(self.store()?, BUDGET).map_err(BackupError::of_store)?;
+            backup = Backup::open(self.dir, self.network)?;
+        }
+        if is_update { backup.check_checksums(report) } else { backup.check_rows(report) }?;
+        folder::check_network(self.dir, self.network)?;
+        backup.contents()
     }
 
     /// Its header, and whether it is finished.
