@@ -5,9 +5,11 @@ use crate::{
     show::{self, inert, number},
 };
 use anyhow::{Context, Result, bail};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use std::{
     collections::BTreeSet,
     io::{self, Write},
+    pin::pin,
     process::ExitCode,
     time::{Duration, Instant},
 };
@@ -18,6 +20,11 @@ use troth_sql::Command;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// A build can take hours, so a step that is lost now and then does not end the run.
 const LOST_STEPS_MAX: u32 = 3;
+/// So many steps at once fill a member's share of each block.
+const STEPS_AT_ONCE_MAX: usize = 8;
+/// A step waits as long as any write does. Fewer are sent while one takes this much longer than the quickest has.
+const DELAY_MAX: Duration = Duration::from_millis(400);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = "To list the jobs, run: SELECT * FROM troth_jobs;")]
@@ -50,8 +57,9 @@ pub fn run(Args { action: Action::Run { key, connect } }: Args) -> Result<ExitCo
 async fn finish_all(light_client: &LightClient, key: &SecretKey) -> Result<ExitCode> {
     let (mut awaited, mut exit_code) = (BTreeSet::new(), ExitCode::SUCCESS);
     let mut progress = None;
+    let mut jobs = fetch(light_client, None).await?;
+    let (mut steps, mut window) = (FuturesUnordered::new(), Window::default());
     loop {
-        let jobs = fetch(light_client, awaited.first().copied()).await?;
         for job in &jobs {
             if job.status == JobStatus::Pending {
                 awaited.insert(job.number);
@@ -63,12 +71,44 @@ async fn finish_all(light_client: &LightClient, key: &SecretKey) -> Result<ExitC
             }
         }
         let Some(job) = jobs.iter().find(|job| job.status == JobStatus::Pending) else {
+            // A step that came late could begin a job which its members meant to run at a quieter time.
+            while steps.next().await.is_some() {}
             show::note("No job is pending.");
             return Ok(exit_code);
         };
         progress.take_if(|progress: &mut Progress| progress.job != job.number);
         progress.get_or_insert_with(|| Progress::begin(job, awaited.len())).report(job);
-        step(light_client, key).await?;
+        let mut later = pin!(async {
+            tokio::time::sleep(LOOK_EVERY).await;
+            fetch(light_client, awaited.first().copied()).await
+        });
+        jobs = loop {
+            steps.extend((steps.len()..window.steps).map(|_| step(light_client, key)));
+            tokio::select! {
+                jobs = &mut later => break jobs?,
+                Some(took) = steps.next() => window.note(took?),
+            }
+        };
+    }
+}
+
+/// How many steps may be under way.
+struct Window {
+    steps: usize,
+    quickest: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { steps: 1, quickest: Duration::MAX }
+    }
+}
+
+impl Window {
+    fn note(&mut self, took: Duration) {
+        self.quickest = self.quickest.min(took);
+        let steps = if took <= self.quickest + DELAY_MAX { self.steps + 1 } else { self.steps - 1 };
+        self.steps = steps.clamp(1, STEPS_AT_ONCE_MAX);
     }
 }
 
@@ -100,14 +140,14 @@ fn cell(datum: &Datum) -> Cell<'_> {
     }
 }
 
-/// A step names no rows, so it does no harm if one that seemed lost commits after all.
-async fn step(light_client: &LightClient, key: &SecretKey) -> Result<()> {
-    let mut lost = String::new();
+/// A step names no rows, so it does no harm if one that seemed lost commits after all. It returns how long it took.
+async fn step(light_client: &LightClient, key: &SecretKey) -> Result<Duration> {
+    let (began, mut lost) = (Instant::now(), String::new());
     for _ in 0..LOST_STEPS_MAX {
         let transaction = light_client.sign(key, vec![Statement::Govern(Governance::AdvanceJob)]).await?;
         lost = match light_client.send(&transaction).await {
             Outcome::Included { receipt, .. } => match receipt.ending.reason() {
-                None => return Ok(()),
+                None => return Ok(began.elapsed()),
                 Some(reason) => bail!("a step was rejected: {reason}"),
             },
             Outcome::Expired(_) => "it expired".into(),
@@ -162,4 +202,14 @@ impl Progress {
             number(minutes_left)
         ));
     }
+}
+
+#[test]
+fn more_steps_are_sent_at_once_only_while_they_do_not_wait() {
+    let mut window = Window::default();
+    let mut after = |waits_ms: &[u64]| {
+        waits_ms.iter().for_each(|&ms| window.note(Duration::from_millis(ms)));
+        window.steps
+    };
+    assert_eq!([after(&[900, 1200]), after(&[900; 20]), after(&[1400; 3]), after(&[5000; 20])], [3, 8, 5, 1]);
 }

@@ -96,6 +96,8 @@ pub struct Rules {
     pub block_least_work_max: u64,
     /// A step of a job ends once it has done this much work, and checking one row may take as much again.
     pub job_step_work: u64,
+    /// Whether a job reads whole segments, and pays for copying a row only what that adds to a segment which changes anyway.
+    pub has_bulk_jobs: bool,
     /// What every transaction pays for its signature and its receipt.
     pub work_per_transaction: u64,
     /// A transaction also pays one unit for this many of its bytes.
@@ -158,6 +160,7 @@ impl Rules {
         block_node_bytes_max: u64::MAX,
         block_least_work_max: 2_000_000,
         job_step_work: 0,
+        has_bulk_jobs: false,
         work_per_transaction: 64,
         transaction_bytes_per_work: 4,
         work_per_change_min: 16,
@@ -221,6 +224,7 @@ impl Rules {
         extra_change_work: 1_800_000,
         block_work_max: 3_000_000,
         block_node_bytes_max: 38_000_000,
+        has_bulk_jobs: true,
         ..*Self::V3
     };
 

@@ -13,6 +13,10 @@ use troth_trie::{CombEffort, Effort, LookUpEffort, Shape};
 const STEPS_PER_UNIT: u64 = 640;
 /// The nodes of a tail that an insert hashes again.
 const NODES_IN_TAIL: u64 = 12;
+/// A leaf, and the branch that joins it to its trie.
+const NODES_PER_ROW: u64 = 2;
+/// Making a row's key, sorting it among the others, and writing the row into an image.
+const UNITS_TO_COPY: u64 = 3;
 const STEPS_TO_PASS_A_BRANCH: u64 = 24;
 /// Reading, decompressing and copying a segment: a fixed part, and a part for each unit of its weight.
 const STEPS_TO_READ: u64 = 10_000;
@@ -50,11 +54,34 @@ pub fn of_opening(effort: CombEffort) -> u64 {
 
 /// `inserted_bytes` is 0 for a delete.
 pub fn of_change(shape: &Shape, key: &[u8], inserted_bytes: usize, effort: Effort) -> u64 {
-    let seal_bytes = u64::from(effort.segment_seal_bytes).max(seal_bytes_near(shape, key));
-    let node_steps = steps_to_hash(1, seal_bytes);
-    let path_steps = NODES_IN_TAIL * node_steps
-        + steps_to_hash(effort.branches.into(), effort.branch_seal_bytes.into())
-        + STEPS_TO_PASS_A_BRANCH * u64::from(effort.depth);
+    let node_steps = steps_per_node(shape, key, effort);
+    let path_steps = NODES_IN_TAIL * node_steps + steps_on_path(effort);
+    Work::of_change(shape, inserted_bytes).max(path_steps / STEPS_PER_UNIT) + of_rebuilding(node_steps, effort)
+}
+
+/// A job's insert of a row that it has read. No statement has made the row, and nothing can undo the insert. So unless it is
+/// the first change of its segment, it costs little more than its own nodes.
+pub fn of_copy(shape: &Shape, key: &[u8], row_bytes: usize, effort: Effort) -> u64 {
+    let node_steps = steps_per_node(shape, key, effort);
+    let nodes = NODES_PER_ROW + if effort.is_first_in_segment { NODES_IN_TAIL } else { 0 };
+    let own_units = UNITS_TO_COPY + shape.table.columns.len() as u64 / 16 + row_bytes as u64 / 64;
+    own_units
+        + Work::of_bytes(key.len())
+        + (nodes * node_steps + steps_on_path(effort)) / STEPS_PER_UNIT
+        + of_rebuilding(node_steps, effort)
+}
+
+fn steps_per_node(shape: &Shape, key: &[u8], effort: Effort) -> u64 {
+    steps_to_hash(1, u64::from(effort.segment_seal_bytes).max(seal_bytes_near(shape, key)))
+}
+
+fn steps_on_path(effort: Effort) -> u64 {
+    steps_to_hash(effort.branches.into(), effort.branch_seal_bytes.into())
+        + STEPS_TO_PASS_A_BRANCH * u64::from(effort.depth)
+}
+
+/// Reading, hashing and splitting bases and combs.
+fn of_rebuilding(node_steps: u64, effort: Effort) -> u64 {
     let read_steps = match u64::from(effort.read_weight) {
         0 => 0,
         weight => {
@@ -64,8 +91,7 @@ pub fn of_change(shape: &Shape, key: &[u8], inserted_bytes: usize, effort: Effor
         }
     };
     let base_steps = read_steps + u64::from(effort.rehashed_weight) * node_steps;
-    Work::of_change(shape, inserted_bytes).max(path_steps / STEPS_PER_UNIT)
-        + base_steps / STEPS_PER_UNIT
+    base_steps / STEPS_PER_UNIT
         + effort.split_pages.map_or(0, |pages| UNITS_TO_SPLIT + UNITS_TO_SPLIT_PER_PAGE * u64::from(pages))
         + UNITS_PER_CHAINED_SEGMENT * u64::from(effort.chained_segments)
         // The links are hashed once to check them, and again with the change.

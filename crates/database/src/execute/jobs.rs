@@ -1,6 +1,9 @@
 //! Building an index or a materialized view over a table's rows, and checking a new constraint against them, one step in each transaction.
 //!
 //! The steps are members' transactions, so fair shares and back-pressure pace them as they pace any write.
+//!
+//! A step reads rows in the order of their primary key. Its cost is then mostly that of the new index's segments which those rows
+//! reach: a few units for each row if they land together, and about a hundred if each lands in a segment of its own.
 
 use super::{
     Failure,
@@ -16,7 +19,7 @@ use troth_model::{
     Catalogue, Cell, Condition, Era, Job, JobKind, JobStatus, Malformed, Reason, SchemaChange, SchemaEdit, TableId, row,
 };
 
-/// How many bytes of rows a step reads at a time.
+/// How many bytes of rows a step reads at a time, unless the rules have it read whole segments.
 const BATCH_BYTES: usize = 32 << 10;
 /// What a view's job pays for decoding a row and moving its cursor, even if the view leaves the row out.
 const VIEW_ROW_WORK: u64 = 1;
@@ -114,8 +117,12 @@ fn fill_index(tables: &mut Tables, job: &mut Job) -> Result<JobStatus, Failure> 
     let schema = tables.schema();
     let PartialBuild { table, index, .. } = PartialBuild::of(job, schema)?;
     step(tables, job, &[Era::Live, Era::History], |tables, era, row, bytes| {
+        let trie = schema.trie_number(table, index, era);
+        if tables.parent.rules().has_bulk_jobs {
+            return tables.copy_into(trie, row, bytes);
+        }
         tables.count_changed_row(table, bytes)?;
-        tables.change_in(schema.trie_number(table, index, era), row, bytes, false)
+        tables.change_in(trie, row, bytes, false)
     })
 }
 
@@ -126,6 +133,7 @@ fn fill_view(tables: &mut Tables, job: &mut Job) -> Result<JobStatus, Failure> {
     let view = schema.view_in(trie).ok_or(Malformed("job: it builds no view"))?;
     step(tables, job, &[Era::Live], |tables, _, row, bytes| {
         tables.work.charge(VIEW_ROW_WORK + schema.constraints(table).of_index_conditions.per_row(bytes.len()))?;
+        tables.groups.forget_undo();
         views::count_in(tables, trie, view, row, 1)
     })
 }
@@ -170,7 +178,11 @@ fn step(
         let trie = schema.trie_number(id, 0, era);
         loop {
             let after = job.cursor.strip_prefix(&[era as u8]).unwrap_or_default();
-            let batch = tables.search_in(trie, Price::default())?.rows_after(after, BATCH_BYTES)?;
+            let search = tables.search_in(trie, Price::default())?;
+            let batch = match parent.rules().has_bulk_jobs {
+                true => search.segments_after(after)?,
+                false => search.rows_after(after, BATCH_BYTES)?,
+            };
             if batch.is_empty() {
                 break;
             }

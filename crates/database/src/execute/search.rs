@@ -6,6 +6,7 @@ use crate::{
     choose::{self, Sought, Step},
     price::Price,
 };
+use rayon::prelude::*;
 use std::{
     collections::{BinaryHeap, binary_heap::PeekMut},
     sync::Arc,
@@ -16,7 +17,7 @@ use troth_model::{
     row::{self, Cells},
     wire::Reader,
 };
-use troth_trie::{Node, Opened, Walk};
+use troth_trie::{KeyBytes, Node, Opened, Scan, Walk};
 
 /// One trie, and the budget that reading it is charged to.
 pub struct Search<'a> {
@@ -119,6 +120,36 @@ impl Search<'_> {
             Ok(Next::Pass)
         })?;
         Ok(found.into_sorted_vec().into_iter().map(|(_, row)| row).collect())
+    }
+
+    /// The same for the next few whole segments, which is several times quicker.
+    pub fn segments_after(self, after: &[u8]) -> Result<Vec<Arc<[u8]>>, Failure> {
+        /// A segment's rows that are above `after`, with their keys, and the work of reading all its rows.
+        #[derive(Default)]
+        struct Found {
+            rows: Vec<(KeyBytes, Arc<[u8]>)>,
+            key: Vec<u8>,
+            work: u64,
+        }
+        let (shape, mut work) = (self.walk.shape(), 0);
+        let pass = |node: Node| {
+            work += 2 + node.segment_bytes().map_or(0, effort::of_entering);
+            work += node.comb_effort().map_or(0, |comb| 2 * effort::of_opening(comb));
+        };
+        let read = |found: &mut Found, bytes: &[u8]| {
+            let mut cells = Cells::new();
+            let columns = &shape.table.columns[..shape.key.width().max(ColumnId::HIDDEN)];
+            row::read_columns(columns, &mut Reader(bytes), &mut cells)?;
+            found.key.clear();
+            shape.key.write(&cells, shape.id.era, &mut found.key);
+            found.rows.extend((*found.key > *after).then(|| (found.key[..].into(), bytes.into())));
+            found.work += 1 + shape.table.columns.len() as u64 / 16 + bytes.len() as u64 / 128;
+            Ok(())
+        };
+        let mut segments = Scan::new(&self.walk, self.top, after, |_| true)?.next_batch(pass, read)?;
+        self.work.charge(work + segments.iter().map(|found| found.work).sum::<u64>())?;
+        segments.par_iter_mut().for_each(|found| found.rows.sort_by(|one, other| one.0.cmp(&other.0)));
+        Ok(segments.into_iter().flat_map(|found| found.rows).map(|(_, row)| row).collect())
     }
 
     /// How many rows pass `test`, up to `most`. Only the subtrees that `may_hold` one are opened.

@@ -96,6 +96,11 @@ impl ChangedGroups {
         self.undo.clear();
     }
 
+    /// Frees what a rollback would need, in a transaction that can have none.
+    pub fn forget_undo(&mut self) {
+        self.undo.clear();
+    }
+
     /// Forgets the current transaction's changes. The caller undoes those that reached the tries.
     pub fn roll_back(&mut self) {
         while let Some((place, figures)) = self.undo.pop() {

@@ -10,6 +10,7 @@ use std::{
     sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
 };
+use troth_model::{Governance, SignedTransaction, Statement};
 
 use crate::{
     block::{Block, encoded_len},
@@ -33,6 +34,8 @@ const NARROW_BLOCK_BYTES_MAX: usize = 512 << 10;
 /// One thread takes less CPU than two, and is used for as long as it takes no longer than this for a block. It takes longer
 /// when it waits for the disk or for a core. See `journal/2027-01-08-warmer-memory-for-a-row.md`.
 const ONE_THREAD_TIME_MAX: Duration = Duration::from_millis(120);
+/// A longer transaction is not decoded to see whether it is a step of a job.
+const STEP_BYTES_MAX: usize = 136;
 
 static SINGLE_BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| background_pool(1));
 static NARROW_BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| background_pool(rayon::current_num_threads().min(2)));
@@ -85,7 +88,7 @@ impl Priority {
 
     /// Calls `execute`, at a low priority if `block` is large and execution is keeping up.
     pub fn run<T: Send>(&mut self, block: &Block, is_next_waiting: bool, execute: impl FnOnce() -> T + Send) -> T {
-        let bytes: usize = block.transactions().iter().map(encoded_len).sum();
+        let bytes: usize = block.transactions().iter().map(weight_in_bytes).sum();
         if bytes < LARGE_BLOCK_BYTES {
             return execute();
         }
@@ -120,6 +123,13 @@ impl Priority {
     }
 }
 
+/// A step of a job is short, but does the work of a large block.
+fn weight_in_bytes(transaction: &SignedTransaction) -> usize {
+    let is_step = transaction.bytes().len() <= STEP_BYTES_MAX
+        && transaction.transaction().statements == [Statement::Govern(Governance::AdvanceJob)];
+    encoded_len(transaction) + if is_step { NARROW_BLOCK_BYTES_MAX } else { 0 }
+}
+
 #[test]
 fn one_thread_is_enough_only_if_the_last_block_shows_that_it_will_be_quick() {
     const BYTES: usize = 250_000;
@@ -137,4 +147,14 @@ fn a_server_hurries_only_once_it_is_far_behind_and_then_until_it_is_level() {
     let mut priority = Priority::default();
     let hurries = [3, 30, 3, 0, 3].map(|seconds| priority.should_hurry(Duration::from_secs(seconds)));
     assert_eq!(hurries, [false, true, true, false, false]);
+}
+
+#[test]
+fn a_step_of_a_job_makes_its_block_a_wide_one() {
+    use troth_model::{Hash, SecretKey, Transaction};
+    let write = crate::fixtures::transaction(u64::MAX >> 1);
+    let step = Transaction { statements: vec![Statement::Govern(Governance::AdvanceJob)], ..write.transaction() };
+    let step = step.sign(Hash::default(), &SecretKey::from_seed([7; 32]));
+    assert!(weight_in_bytes(&step) > NARROW_BLOCK_BYTES_MAX, "a step has {} bytes", step.bytes().len());
+    assert_eq!(weight_in_bytes(&write), encoded_len(&write));
 }
