@@ -169,6 +169,16 @@ fn write(
 }
 
 impl Columnar {
+    /// It refuses the form that is one zstd frame.
+    pub fn of(packed: &[u8]) -> Result<Self, Malformed> {
+        if packed.first() != Some(&COLUMNS) || packed.len() > crate::file::PACKED_BYTES_MAX {
+            return Err(MALFORMED);
+        }
+        let mut bytes = buffer_for(packed.len());
+        bytes.extend_from_slice(packed);
+        Self::read(bytes)
+    }
+
     fn read(bytes: Vec<u8>) -> Result<Self, Malformed> {
         let has_seals = |image: &Self| image.pages.iter().all(|page| page.seal.len() > HASH_BYTES);
         Some(Self::read_rows(bytes)?).filter(has_seals).ok_or(MALFORMED)
@@ -215,6 +225,16 @@ impl Columnar {
             && strings.iter().map(Strings::memory_bytes).sum::<usize>() <= IMAGE_BYTES_MAX;
         bytes.extend([0; PADDING_BYTES]);
         is_whole.then_some(Self { bytes, image_bytes, pages, tail, kinds, strings, codes }).ok_or(MALFORMED)
+    }
+
+    /// How long it says that the image is.
+    pub fn unpacked_bytes(&self) -> usize {
+        self.image_bytes
+    }
+
+    /// Those of the base and of the tail.
+    pub fn rows(&self) -> usize {
+        self.tail.rows.end
     }
 
     /// The pages of the base.

@@ -3,6 +3,7 @@
 //! ```text
 //! proof = node*                                  in post-order. An empty trie has none
 //! node  = 0 bytes(row) | 1 bytes(seal) | 2       a row, a sealed subtree or a branch
+//!       | 3 bytes(image) | 4 bytes(image)        the base of a packed image, or its base and its tail
 //! ```
 //!
 //! The root's hash shows that the rows are neighbours in the tree, but within a segment the tree's order is not that of the keys.
@@ -10,18 +11,25 @@
 //! that together weigh as much as no segment can. The innermost row of a margin is then in another segment than all that is hidden
 //! beyond it, and its key bounds theirs.
 
+mod packed;
 mod prove;
 mod verify;
 
 pub use prove::RangeProof;
 pub use verify::ProvenRange;
 
-use crate::Shape;
-use troth_model::{ColumnId, Era, Malformed, Summary, Version, row, seal::HASH_BYTES, wire::Reader};
+use crate::{Shape, walk::PostOrder};
+use troth_model::{
+    ColumnId, Era, Malformed, Summary, Version, row,
+    seal::HASH_BYTES,
+    wire::{self, Reader},
+};
 
 const ROW: u8 = 0;
 const SEALED: u8 = 1;
 const BRANCH: u8 = 2;
+const PACKED_BASE: u8 = 3;
+const PACKED_SEGMENT: u8 = 4;
 
 /// What a row or a seal counts as beyond its length, so that a limit on bytes also bounds their number.
 const BYTES_PER_LEAF: usize = 32;
@@ -55,6 +63,16 @@ impl Wanted<'_> {
         let oldest = summary.bounds(ColumnId::SINCE).and_then(|bounds| bounds.least.int()).unwrap_or(i64::MIN);
         Ok(oldest <= self.through.0 && self.after.is_none_or(|after| newest > after.0))
     }
+}
+
+fn put(out: &mut Vec<u8>, node: PostOrder) {
+    let (tag, bytes) = match node {
+        PostOrder::Branch => return out.push(BRANCH),
+        PostOrder::Sealed(seal) => (SEALED, seal),
+        PostOrder::Row(row) => (ROW, row),
+    };
+    out.push(tag);
+    wire::put_bytes(out, bytes);
 }
 
 impl Shape {

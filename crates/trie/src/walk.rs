@@ -3,7 +3,7 @@
 mod held;
 mod uncached;
 
-pub(crate) use uncached::PostOrder;
+pub(crate) use uncached::{PostOrder, visit_run};
 
 use crate::{
     CombEffort, Root, Shape, Storage, StoreError,
@@ -83,6 +83,11 @@ impl<'a> Node<'a> {
             Place::Side { open, link, .. } => open.links.side_seal(link),
             Place::InSegment { node, .. } => node.seal(),
         }
+    }
+
+    /// The segment whose top this is, unless that is a side of a comb.
+    pub(crate) fn segment(self) -> Option<&'a Segment> {
+        if let Place::Interior(Tree::Segment(segment)) = self.0 { Some(segment) } else { None }
     }
 
     /// Whether the node is a branch whose children are at hand.

@@ -92,11 +92,15 @@ impl Chunk {
         let plain = lz4::block::decompress(bytes, None).map_err(|_| Malformed("chunk"))?;
         let mut reader = Reader(&plain);
         let middle = reader.get::<Option<Vec<u8>>>("chunk")?.filter(|middle| middle.len() <= KEY_BYTES_MAX);
-        let mut proven = Vec::new();
-        for (trie, shape) in (asked.trie()..).zip(&shapes) {
-            let range = ProvenRange::read(shape, reader.bytes()?, wanted(asked, height))?;
+        let mut read_trie = || {
+            let proof = RangeProof::unpack(reader.bytes()?)?;
             let path = (0..state::path_length(catalogue.trie_count())).map(|_| reader.get("path"));
-            let tries = state::climb(state::trie_hash(&range.seal), trie, &path.collect::<Result<Vec<_>, _>>()?);
+            Ok::<_, Malformed>((proof, path.collect::<Result<Vec<_>, _>>()?))
+        };
+        let (proofs, mut proven) = ([read_trie()?, read_trie()?], Vec::new());
+        for ((trie, shape), (proof, path)) in (asked.trie()..).zip(&shapes).zip(&proofs) {
+            let range = ProvenRange::read(shape, proof, wanted(asked, height))?;
+            let tries = state::climb(state::trie_hash(&range.seal), trie, path);
             if state::root(catalogue.hash(), tries) != root {
                 return Err(ChunkError::WrongRoot);
             }

@@ -1,6 +1,6 @@
 //! Writing a range proof. A segment is named by its [rank](crate::ranks).
 
-use super::{BRANCH, BYTES_PER_LEAF, ROW, SEALED, Wanted};
+use super::{BRANCH, BYTES_PER_LEAF, Wanted, packed};
 use crate::{
     Node, Root, StoreError, Walk,
     ranks::{children, inspect, rank_of, rows_in, segment_at},
@@ -8,7 +8,6 @@ use crate::{
     walk::PostOrder,
     with_stack,
 };
-use troth_model::wire;
 
 #[derive(Default)]
 pub struct RangeProof {
@@ -32,6 +31,8 @@ struct Prover<'a> {
     end: Option<u64>,
     end_margin_weight: u32,
     out: Vec<u8>,
+    /// What the images in `out` count as, beyond their length.
+    unpacked_bytes: usize,
 }
 
 impl RangeProof {
@@ -62,9 +63,10 @@ impl RangeProof {
             end: None,
             end_margin_weight: 0,
             out: Vec::new(),
+            unpacked_bytes: 0,
         };
         prover.write(walk, top, 0)?;
-        if prover.out.len() > Self::BYTES_MAX {
+        if prover.is_too_long() {
             return Ok(None);
         }
         let position_at = |rank| {
@@ -80,7 +82,7 @@ impl RangeProof {
 
 impl Prover<'_> {
     fn write(&mut self, walk: &Walk, node: Node, rank: u64) -> Result<(), StoreError> {
-        if self.out.len() > RangeProof::BYTES_MAX {
+        if self.is_too_long() {
             return Ok(());
         }
         if self.end.is_none() && rank > self.start && (rank > self.last || self.spent_bytes >= self.budget_bytes) {
@@ -92,6 +94,15 @@ impl Prover<'_> {
         let is_outside = rank + rows_in(node)? <= self.margin_start || self.end_margin_weight >= SEGMENT_WEIGHT;
         if is_outside || !is_needed(node.seal()) {
             self.put(PostOrder::Sealed(node.seal()), is_in_margin);
+            return Ok(());
+        }
+        // A receiver that has the earlier rows seldom needs a whole base.
+        if let Some(segment) = node.segment().filter(|_| is_in_margin || wanted.after.is_none())
+            && let length = self.out.len()
+            && let Some(counted_bytes) = packed::write(walk.access, segment, &mut self.out)?
+        {
+            self.unpacked_bytes += counted_bytes.saturating_sub(self.out.len() - length);
+            self.count(counted_bytes, segment.weight, is_in_margin);
             return Ok(());
         }
         if node.interior_bit().is_none() {
@@ -108,17 +119,23 @@ impl Prover<'_> {
     }
 
     fn put(&mut self, node: PostOrder, is_in_margin: bool) {
-        let (tag, bytes) = match node {
-            PostOrder::Branch => return self.out.push(BRANCH),
-            PostOrder::Sealed(seal) => (SEALED, seal),
-            PostOrder::Row(row) => (ROW, row),
-        };
-        self.out.push(tag);
-        wire::put_bytes(&mut self.out, bytes);
-        if !is_in_margin {
-            self.spent_bytes += BYTES_PER_LEAF + bytes.len();
-        } else if tag == ROW && self.end.is_some() {
-            self.end_margin_weight += rule::weight(bytes);
+        super::put(&mut self.out, node);
+        match node {
+            PostOrder::Branch => {}
+            PostOrder::Sealed(seal) => self.count(BYTES_PER_LEAF + seal.len(), 0, is_in_margin),
+            PostOrder::Row(row) => self.count(BYTES_PER_LEAF + row.len(), rule::weight(row), is_in_margin),
         }
+    }
+
+    fn count(&mut self, bytes: usize, weight: u32, is_in_margin: bool) {
+        if !is_in_margin {
+            self.spent_bytes += bytes;
+        } else if self.end.is_some() {
+            self.end_margin_weight += weight;
+        }
+    }
+
+    fn is_too_long(&self) -> bool {
+        self.out.len() + self.unpacked_bytes > RangeProof::BYTES_MAX
     }
 }

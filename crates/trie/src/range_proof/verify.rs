@@ -25,6 +25,7 @@ pub struct ProvenRange<'a> {
 }
 
 impl<'a> ProvenRange<'a> {
+    /// `proof` has been [unpacked](RangeProof::unpack).
     pub fn read(shape: &Shape, proof: &'a [u8], wanted: Wanted) -> Result<Self, Malformed> {
         let mut reader = Reader(proof);
         let mut subtrees = Subtrees::new(shape);

@@ -1,9 +1,8 @@
 //! Reading whole segments past the cache, so that copying a trie does not evict what queries need.
 
-use super::{Node, Opened, Place, Walk};
+use super::{Node, Opened, Walk};
 use crate::{
     StoreError,
-    interior::Tree,
     run::{self, Item},
     with_stack,
 };
@@ -24,7 +23,7 @@ impl Walk<'_> {
         wanted: &impl Fn(&[u8]) -> bool,
         visit: &mut impl FnMut(PostOrder),
     ) -> Result<(), StoreError> {
-        let Place::Interior(Tree::Segment(segment)) = top.0 else {
+        let Some(segment) = top.segment() else {
             return self.detour(|walk| walk.visit_side_of_comb(top, visit));
         };
         let contents = segment.contents().with_spilled_tail(self.access)?;
@@ -64,7 +63,7 @@ impl Walk<'_> {
     }
 }
 
-fn visit_run(items: &[Item], wanted: &impl Fn(&[u8]) -> bool, visit: &mut impl FnMut(PostOrder)) {
+pub(crate) fn visit_run(items: &[Item], wanted: &impl Fn(&[u8]) -> bool, visit: &mut impl FnMut(PostOrder)) {
     match (items, run::stored_seal(items)) {
         ([], _) => {}
         ([only], _) => visit(PostOrder::Row(only.row)),

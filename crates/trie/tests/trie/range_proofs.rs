@@ -1,10 +1,14 @@
 //! A range proof that has the trie's root shows every wanted row as far as it goes, whatever a liar has done to it.
 
-use crate::{for_each_seed, model::Writer, world::World};
+use crate::{
+    for_each_seed,
+    model::{self, Writer},
+    world::World,
+};
 use rand::{RngExt, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
-use troth_model::{ColumnId, Version, row, wire};
-use troth_trie::{Node, Opened, ProvenRange, RangeProof, Root, Shape, Walk, Wanted};
+use troth_model::{Cell, ColumnId, Version, row, wire};
+use troth_trie::{MemoryBudget, Node, Opened, ProvenRange, RangeProof, Root, Scan, Shape, Walk, Wanted, unpack_image};
 
 const EVERYTHING: Wanted = Wanted { from: &[], to: None, after: None, through: Version(i64::MAX) };
 
@@ -42,7 +46,8 @@ impl Case<'_> {
 
     /// Returns the end of a proof that is accepted, and asserts that it has the right rows.
     fn judge(&self, proof: &[u8], wanted: Wanted) -> Option<Option<Vec<u8>>> {
-        let proven = ProvenRange::read(self.shape, proof, wanted).ok().filter(|it| it.seal == self.root.seal())?;
+        let proof = RangeProof::unpack(proof).ok()?;
+        let proven = ProvenRange::read(self.shape, &proof, wanted).ok().filter(|it| it.seal == self.root.seal())?;
         let shown = BTreeSet::from_iter(proven.rows.iter().copied());
         assert!(shown.iter().all(|row| self.rows[&self.shape.position_of(row).unwrap()] == *row), "a row is false");
         for (position, &row) in self.rows.range(wanted.from.to_vec()..) {
@@ -144,8 +149,93 @@ fn altered_bytes_are_refused_without_a_panic() {
             let place = [near, proof.len() - 1 - near, writer.random.random_range(0..proof.len())][n % 3];
             let mut forged = proof.clone();
             forged[place] ^= writer.random.random_range(1..=255u8);
-            assert_eq!(case.judge(&forged, wanted), None);
+            // The seals within a packed image are ignored.
+            let is_same = RangeProof::unpack(&forged).is_ok_and(|forged| forged == RangeProof::unpack(&proof).unwrap());
+            assert_eq!(case.judge(&forged, wanted).is_some(), is_same);
             assert_eq!(case.judge(&proof[..place], wanted), None);
         }
     });
+}
+
+#[test]
+fn a_scan_meets_each_row_from_any_position_on_and_its_segments_are_in_order() {
+    for_each_trie(12, |case, writer| {
+        let from = if writer.random.random_bool(0.3) { Vec::new() } else { case.any_position(writer) };
+        let (mut scan, mut met) = (Scan::new(&case.walk, case.root.node(), &from, |_| true).unwrap(), Vec::new());
+        let add = |found: &mut BTreeSet<_>, row: &[u8]| case.shape.position_of(row).map(|it| assert!(found.insert(it)));
+        while let Some(segments) = Some(scan.next_batch(|_| {}, add).unwrap()).filter(|all| !all.is_empty()) {
+            met.extend(segments.into_iter().flatten());
+        }
+        let before = met.partition_point(|position| *position < from);
+        assert!(before < 512 && met[before..].iter().eq(case.rows.range(from..).map(|(position, _)| position)));
+    });
+}
+
+const CANARY: &[u8] = b"a canary that must go";
+
+/// Its first trie is packed, and its newest row has the id 1 and the canary.
+fn packed_world() -> World {
+    let mut world = World::new(MemoryBudget::of_cache(0));
+    world.block(Vec::from_iter((0..6000).map(|id| world.insert(id * 11, 1))));
+    let (key, row) = model::entry(&world.shapes[0], Cell::Int(1), 2, CANARY);
+    world.block([(key, Some(row.into()))]);
+    world.journal.pack_after(0);
+    (0..3).for_each(|_| world.save().unwrap());
+    world
+}
+
+fn whole_proof(world: &World) -> Vec<u8> {
+    let walk = Walk::new(&world.shapes[0], &world.storage);
+    RangeProof::new(&walk, &world.state.roots[0], EVERYTHING, 1 << 20).unwrap().unwrap().bytes
+}
+
+/// Each with its tag.
+fn images_in(proof: &[u8]) -> Vec<(u8, &[u8])> {
+    let (mut reader, mut images) = (wire::Reader(proof), Vec::new());
+    while let Ok(tag) = reader.byte() {
+        images.extend((tag != 2).then(|| (tag, reader.bytes().unwrap())).filter(|_| tag > 2));
+    }
+    images
+}
+
+#[test]
+fn packed_images_are_sent_as_they_are_unless_a_row_has_left_their_tail() {
+    let mut world = packed_world();
+    let sent_images = |world: &World, has_canary: bool| {
+        let (shape, proof) = (&world.shapes[0], whole_proof(world));
+        let plain = RangeProof::unpack(&proof).unwrap();
+        let proven = ProvenRange::read(shape, &plain, EVERYTHING).unwrap();
+        assert!(proven.seal == world.state.roots[0].seal() && proven.rows.len() == world.state.rows[0].len());
+        assert!(proof.len() < plain.len() * 2 / 3, "{} of {}", proof.len(), plain.len());
+        let mut images = images_in(&proof).into_iter().map(|(_, image)| unpack_image(shape, image).unwrap());
+        assert_eq!(images.any(|image| image.windows(CANARY.len()).any(|bytes| bytes == CANARY)), has_canary);
+        images_in(&proof).len()
+    };
+    let all = sent_images(&world, true);
+    world.block([world.insert(2, 3)]);
+    assert_eq!(sent_images(&world, true), all, "a longer tail goes beside the image");
+    world.block([(world.insert(1, 2).0, None)]);
+    assert_eq!(sent_images(&world, false), all - 1);
+}
+
+#[test]
+fn hostile_images_are_refused_before_they_take_much_memory() {
+    let (world, mut random) = (packed_world(), Writer::new(1).random);
+    let proof = whole_proof(&world);
+    let (tag, image) = images_in(&proof)[0];
+    let node = |image: &[u8]| {
+        let mut node = vec![tag];
+        wire::put_bytes(&mut node, image);
+        node
+    };
+    assert!(RangeProof::unpack(&node(image).repeat(100)).is_ok());
+    assert!(RangeProof::unpack(&node(image).repeat(RangeProof::BYTES_MAX / image.len() / 2)).is_err());
+    for _ in 0..20_000 {
+        let mut forged = image.to_vec();
+        (0..random.random_range(1..4)).for_each(|_| forged[random.random_range(0..image.len())] = random.random());
+        if let Ok(plain) = RangeProof::unpack(&node(&forged)) {
+            assert!(plain.len() < 2 << 20);
+            let _ = ProvenRange::read(&world.shapes[0], &plain, EVERYTHING);
+        }
+    }
 }

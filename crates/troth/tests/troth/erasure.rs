@@ -30,8 +30,10 @@ fn holding(site: &Site, folder: &str, canaries: &[String]) -> Vec<PathBuf> {
 }
 
 fn take_backup(site: &Site) {
-    let output = site.run(&["backup", "take", "--network", "net/network.json", "backup"]);
-    assert_eq!(output.code, 0, "{}", output.stderr);
+    for verb in ["take", "check"] {
+        let output = site.run(&["backup", verb, "--network", "net/network.json", "backup"]);
+        assert_eq!(output.code, 0, "{}", output.stderr);
+    }
 }
 
 #[test]

@@ -24,6 +24,7 @@ export class Backup {
     comparison.log.push("the backup is brought up to date");
     const confirmed = Math.max(...traffic.confirmed.map(({ height }) => Number(height)));
     await troth("backup", "take", this.folder, ...cluster.networkOption);
+    await troth("backup", "check", this.folder, ...cluster.networkOption);
     const query = ["--format", "json", "-c", CHANGED_LINES];
     const { height, rows } = JSON.parse(await troth("disk", "read", this.folder, ...cluster.networkOption, ...query));
     comparison.compare(`the backup at height ${height} has the write at ${confirmed}`, height >= confirmed, true);
