@@ -9,10 +9,13 @@ use troth_database::{Database, Repair};
 use troth_model::{Era, TrieId, row};
 use troth_trie::{MemoryBudget, Store};
 
+/// The rows with lower ids are deleted, so that the history takes several steps too.
+const FIRST_KEPT: i64 = 2 * ROWS * 4 / 5;
+
 #[test]
 fn steps_do_not_depend_on_a_validators_past() {
     let (mut network, mut rng) = (Network::with_notes(), StdRng::seed_from_u64(3));
-    for first in (0..32_000).step_by(4000) {
+    for first in (0..FIRST_KEPT).step_by(4000) {
         assert_eq!(network.run(1, &format!("DELETE FROM notes WHERE id < {first} + 4000")), COMMITTED);
     }
     network.pass(
@@ -56,7 +59,7 @@ fn steps_do_not_depend_on_a_validators_past() {
 
 /// None of them gives two rows the same memo, and the last is rolled back.
 fn random_write(rng: &mut StdRng) -> String {
-    let (id, memo) = (rng.random_range(32_000..2 * ROWS), rng.random::<u64>());
+    let (id, memo) = (rng.random_range(FIRST_KEPT..2 * ROWS), rng.random::<u64>());
     let range = format!("WHERE id BETWEEN {id} AND {id} + 19");
     match rng.random_range(0..5) {
         0 => format!("INSERT INTO notes VALUES ({id}, 1, '{memo}')"),

@@ -8,7 +8,7 @@ use troth_model::{
     Statement, TableId, Value, Versions, row,
 };
 
-pub const ROWS: i64 = 20_000;
+pub const ROWS: i64 = 60_000;
 pub const JOBS: &str = "SELECT name, status, reason FROM troth_jobs ORDER BY number";
 
 impl Network {
@@ -97,7 +97,7 @@ impl Network {
 fn indexes_that_are_built_beside_writes_equal_a_bulk_load_at_every_height() {
     let (mut network, mut rng) = (Network::with_notes(), StdRng::seed_from_u64(1));
     network.pass("ALTER TABLE notes ADD size BIGINT");
-    for first in [0, 4000, 8000] {
+    for first in (0..ROWS).step_by(4000) {
         let sql = format!("UPDATE notes SET size = id % 7 WHERE id >= {first} AND id < {first} + 4000");
         assert_eq!(network.run(1, &sql), COMMITTED);
     }
@@ -138,6 +138,20 @@ fn indexes_that_are_built_beside_writes_equal_a_bulk_load_at_every_height() {
     assert_eq!(network.rows(JOBS), ["by_size done ", "large done "]);
     assert!(network.chain.select(&past).bytes < before.bytes / 4, "the new index serves a height before it was made");
     assert!(network.chain.state().used_quota(2).unwrap() < 2000 * blocks, "the sender pays for no row of the index");
+}
+
+/// A member may keep up about ten steps a second.
+#[test]
+fn a_step_takes_over_20_000_rows_if_they_land_together() {
+    for change in [
+        "CREATE INDEX ON notes (owner, id)",
+        "CREATE MATERIALIZED VIEW counts AS SELECT owner, count(*) FROM notes GROUP BY 1",
+    ] {
+        let mut network = Network::with_notes();
+        network.pass(change);
+        (0..ROWS / 20_000).for_each(|_| network.step());
+        assert_eq!(network.rows("SELECT status, rows_done FROM troth_jobs"), [format!("done {ROWS}")], "{change}");
+    }
 }
 
 #[test]
@@ -201,15 +215,15 @@ fn a_catalogue_cannot_hold_an_unchecked_rule_that_is_not_enforceable() {
 #[test]
 fn no_write_can_slip_a_breach_behind_the_cursor() {
     let mut network = Network::with_notes();
-    assert_eq!(network.run(1, "INSERT INTO notes VALUES (90001, 1, 'twin'), (90002, 1, 'twin')"), COMMITTED);
+    assert_eq!(network.run(1, "INSERT INTO notes VALUES (900001, 1, 'twin'), (900002, 1, 'twin')"), COMMITTED);
     network.pass("ALTER TABLE notes ADD CONSTRAINT once FOR EACH (memo) CHECK (count(*) <= 1)");
     while network.rows("SELECT rows_done FROM troth_jobs WHERE name = 'once'") == ["0"] {
         network.step();
     }
     assert_eq!(network.run(1, "INSERT INTO notes VALUES (1, 1, 'm0')"), "group_violation");
     // This leaves the group's count as it was, which would need no check under a rule that is known to hold.
-    assert_eq!(network.run(1, "UPDATE notes SET id = -id WHERE id > 90000"), "group_violation");
-    assert_eq!(network.run(1, "DELETE FROM notes WHERE id = 90001"), COMMITTED);
+    assert_eq!(network.run(1, "UPDATE notes SET id = -id WHERE id > 900000"), "group_violation");
+    assert_eq!(network.run(1, "DELETE FROM notes WHERE id = 900001"), COMMITTED);
     network.finish_jobs();
     assert_eq!(network.rows(JOBS), ["notes_memo_idx done ", "once done "]);
 }

@@ -251,7 +251,8 @@ fn only_a_new_group_counts_against_a_quota() {
 
 #[test]
 fn a_drop_or_a_failed_job_frees_the_name() {
-    let mut network = network(&format!("{PAYEES} CREATE VIEW big AS SELECT party FROM payees WHERE sum > 1000"), 9000);
+    let mut network =
+        network(&format!("{PAYEES} CREATE VIEW big AS SELECT party FROM payees WHERE sum > 1000"), 30_000);
     let is_named = |network: &Network, name| {
         troth_sql::parse(&format!("SELECT * FROM {name}"), &[], network.chain.catalogue()).is_ok()
     };

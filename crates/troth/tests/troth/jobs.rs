@@ -50,7 +50,7 @@ fn a_run_names_the_row_that_breaks_a_constraint_and_goes_on_with_the_rest() {
 #[test]
 fn a_crash_a_state_sync_a_new_mirror_and_a_rebuild_all_work_in_the_middle_of_a_build() {
     let mut site = Site::new();
-    let funds: String = (0..30_000).map(|id| format!("{id},1,{}\n", id % 100)).collect();
+    let funds: String = (0..100_000).map(|id| format!("{id},1,{}\n", id % 100)).collect();
     site.write("funds.csv", format!("id,charity,budget\n{funds}"));
     site.up(&["--servers", "4", "--load", "funds=funds.csv"]);
     pass(&site, "ALTER TABLE funds ADD CHECK (budget < 5)");
@@ -58,8 +58,8 @@ fn a_crash_a_state_sync_a_new_mirror_and_a_rebuild_all_work_in_the_middle_of_a_b
     until("this client knows of the failure", || site.rows("SELECT status FROM troth_jobs") == json!([["failed"]]));
     pass(&site, "CREATE INDEX ON entries (memo); CREATE INDEX by_budget ON funds (budget) WHERE budget > 9");
     (0..2).for_each(|_| step(&site));
-    site.sql("UPDATE funds SET budget = 777 WHERE id IN (3, 13, 29913)").expect("committed");
-    let progress = "SELECT status, rows_done > 13, rows_done < 29913 FROM troth_jobs WHERE name = 'by_budget'";
+    site.sql("UPDATE funds SET budget = 777 WHERE id IN (3, 13, 99913)").expect("committed");
+    let progress = "SELECT status, rows_done > 13, rows_done < 99913 FROM troth_jobs WHERE name = 'by_budget'";
 
     site.kill(0..4);
     fs::rename(site.path("net/server-3/data"), site.path("backup")).unwrap();
@@ -79,6 +79,6 @@ fn a_crash_a_state_sync_a_new_mirror_and_a_rebuild_all_work_in_the_middle_of_a_b
     assert_eq!(run.code, 0, "{}", run.stderr);
     site.mirror(5, &[]);
     let sql = "SELECT id FROM funds WHERE budget = 777";
-    (0..6).for_each(|server| assert_eq!(rows_from(&site, server, sql), json!([[3], [13], [29913]])));
+    (0..6).for_each(|server| assert_eq!(rows_from(&site, server, sql), json!([[3], [13], [99913]])));
     assert!(site.sql(&format!("EXPLAIN {sql}")).stdout.contains("by_budget"));
 }
