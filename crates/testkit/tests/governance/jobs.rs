@@ -97,7 +97,7 @@ impl Network {
 fn indexes_that_are_built_beside_writes_equal_a_bulk_load_at_every_height() {
     let (mut network, mut rng) = (Network::with_notes(), StdRng::seed_from_u64(1));
     network.pass("ALTER TABLE notes ADD size BIGINT");
-    for first in (0..ROWS).step_by(4000) {
+    for first in (0..2 * ROWS).step_by(4000) {
         let sql = format!("UPDATE notes SET size = id % 7 WHERE id >= {first} AND id < {first} + 4000");
         assert_eq!(network.run(1, &sql), COMMITTED);
     }

@@ -75,7 +75,7 @@ impl Backup {
         let entries = self.state.entries()?;
         let in_entries =
             |done: u64, all: u64| report((entries as f64 * done as f64 / all as f64) as u64, Some(entries));
-        Ok(self.state.check_checksums(&in_entries).map_err(BackupError::of_store)?)
+        self.state.check_checksums(&in_entries).map_err(BackupError::of_store)
     }
 
     /// Hands `take` the verified chunks of `ranges`, a few at a time.
