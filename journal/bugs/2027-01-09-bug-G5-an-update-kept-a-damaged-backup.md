@@ -12,4 +12,4 @@ state: fixed
 
 **Tests.** `troth: online_backups::an_update_fails_if_rows_that_have_not_changed_are_damaged`.
 
-**Cost.** Each `take` reads and hashes the whole backup, so it takes as much longer as a `check` does. It fetches no more than before.
+**Cost.** Each `take` reads and hashes the whole backup, so it takes as much longer as a `check` does. It fetches no more than before. [An update now reads the backup against its checksums instead](../2027-01-10-upkeep.md).
