@@ -21,6 +21,10 @@ const MALFORMED: Malformed = Malformed("range of segments: an image is unfit");
 /// A shorter image would save little, and this bounds how many a proof can have.
 const IMAGE_BYTES_MIN: usize = 2 << 10;
 const IMAGE_BYTES_MAX: usize = 512 << 10;
+/// The memory that decoding an image may take, for each byte that it unpacks to. That figure differs a little between builds, so
+/// a receiver allows more than a sender does.
+const SENT_MEMORY_PER_BYTE: usize = 4;
+const RECEIVED_MEMORY_PER_BYTE: usize = 2 * SENT_MEMORY_PER_BYTE;
 
 /// Appends a segment's nodes to `out`, if its image can stand for its base. It then returns what they count as.
 pub fn write(access: Access, segment: &Segment, out: &mut Vec<u8>) -> Result<Option<usize>, StoreError> {
@@ -30,7 +34,7 @@ pub fn write(access: Access, segment: &Segment, out: &mut Vec<u8>) -> Result<Opt
         return Ok(None);
     };
     let bytes = access.storage.file.read(location)?;
-    let Ok((image, mut counted_bytes)) = open(&bytes) else { return Ok(None) };
+    let Ok((image, mut counted_bytes)) = open(&bytes, SENT_MEMORY_PER_BYTE) else { return Ok(None) };
     let is_whole = matches!(contents.tail, Tail::Parked | Tail::Clean(_));
     let tail = if is_whole { None } else { contents.with_spilled_tail(access)?.tail.resident().cloned() };
     let tail = tail.as_ref().map(|tail| tail.read()).transpose()?.unwrap_or_default().1;
@@ -63,7 +67,7 @@ impl RangeProof {
             if !matches!(tag, PACKED_BASE | PACKED_SEGMENT) {
                 continue;
             }
-            let (image, more_bytes) = open(bytes)?;
+            let (image, more_bytes) = open(bytes, RECEIVED_MEMORY_PER_BYTE)?;
             counted_bytes += more_bytes;
             if counted_bytes.max(out.len() + start - copied) > Self::BYTES_MAX {
                 return Err(Malformed("range of segments: it is too long"));
@@ -85,12 +89,12 @@ impl RangeProof {
 }
 
 /// Returns an image that may be sent, with the bytes that it counts as. The work of decoding it is in proportion to those.
-fn open(bytes: &[u8]) -> Result<(Columnar, usize), Malformed> {
+fn open(bytes: &[u8], memory_per_byte: usize) -> Result<(Columnar, usize), Malformed> {
     let image = Columnar::of(bytes)?;
     let length = image.unpacked_bytes();
     let is_fit = (IMAGE_BYTES_MIN..=IMAGE_BYTES_MAX).contains(&length)
         && !image.pages().is_empty()
-        && image.memory_bytes() <= 4 * length;
+        && image.memory_bytes() <= memory_per_byte * length;
     let counted_bytes = length + BYTES_PER_LEAF * image.rows();
     is_fit.then_some((image, counted_bytes)).ok_or(MALFORMED)
 }

@@ -6,7 +6,10 @@ use crate::{
     world::World,
 };
 use rand::{RngExt, seq::IndexedRandom};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 use troth_model::{Cell, ColumnId, Version, row, wire};
 use troth_trie::{MemoryBudget, Node, Opened, ProvenRange, RangeProof, Root, Scan, Shape, Walk, Wanted, unpack_image};
 
@@ -189,6 +192,12 @@ fn whole_proof(world: &World) -> Vec<u8> {
     RangeProof::new(&walk, &world.state.roots[0], EVERYTHING, 1 << 20).unwrap().unwrap().bytes
 }
 
+fn image_node(tag: u8, image: &[u8]) -> Vec<u8> {
+    let mut node = vec![tag];
+    wire::put_bytes(&mut node, image);
+    node
+}
+
 /// Each with its tag.
 fn images_in(proof: &[u8]) -> Vec<(u8, &[u8])> {
     let (mut reader, mut images) = (wire::Reader(proof), Vec::new());
@@ -218,16 +227,39 @@ fn packed_images_are_sent_as_they_are_unless_a_row_has_left_their_tail() {
     assert_eq!(sent_images(&world, false), all - 1);
 }
 
+/// Any other row might have been erased.
+#[test]
+fn whatever_has_been_written_a_sent_image_holds_only_rows_of_the_trie() {
+    let images = AtomicUsize::new(0);
+    for_each_seed(12, |seed| {
+        let mut writer = Writer::new(seed);
+        let mut world = World::with_random_budget(&mut writer);
+        for _ in 0..if world.is_packing { 60 } else { 0 } {
+            world.random_block(&mut writer);
+            (0..writer.random.random_range(0..3)).for_each(|_| world.save().unwrap());
+            for ((shape, root), rows) in world.shapes.iter().zip(&world.state.roots).zip(&world.state.rows) {
+                let rows = HashSet::<&[u8]>::from_iter(rows.values().map(|row| &row[..]));
+                let proof = RangeProof::new(&Walk::new(shape, &world.storage), root, EVERYTHING, 1 << 20);
+                for (_, image) in images_in(&proof.unwrap().unwrap().bytes) {
+                    // The first of these reads the tail too, if there is one.
+                    let nodes = [4, 3].map(|tag| image_node(tag, image));
+                    let plain = nodes.iter().find_map(|node| RangeProof::unpack(node).ok()).unwrap();
+                    let held = ProvenRange::read(shape, &plain, EVERYTHING).unwrap().rows;
+                    assert!(held.iter().all(|row| rows.contains(row)), "a row that has left the trie was sent");
+                    images.fetch_add(1, Relaxed);
+                }
+            }
+        }
+    });
+    assert!(images.into_inner() > 100);
+}
+
 #[test]
 fn hostile_images_are_refused_before_they_take_much_memory() {
     let (world, mut random) = (packed_world(), Writer::new(1).random);
     let proof = whole_proof(&world);
     let (tag, image) = images_in(&proof)[0];
-    let node = |image: &[u8]| {
-        let mut node = vec![tag];
-        wire::put_bytes(&mut node, image);
-        node
-    };
+    let node = |image: &[u8]| image_node(tag, image);
     assert!(RangeProof::unpack(&node(image).repeat(100)).is_ok());
     assert!(RangeProof::unpack(&node(image).repeat(RangeProof::BYTES_MAX / image.len() / 2)).is_err());
     for _ in 0..20_000 {
