@@ -84,3 +84,21 @@ A backup of 400,000 rows with their history fetched 408 bytes a row, and one of 
 
 `scripts/upkeep copies --rows 12000000 --servers 1` ran for both releases side by side, each with 4 cores for the copy. Both were stopped after 270 s, within a `backup take`, and their figures were lost.
 So **no state sync or first backup has been timed** for this change, and nothing above 4M rows.
+
+## An independent review
+
+**The cut-off came from the size.** 12M rows with their history are 100M index entries. At 250,000 rows, on a crowded machine, a first backup took 7.9 s of CPU under 6d5503c6. It took 14.6 s under rules 4
+before this change, since it packs each segment and the check unpacks it. At 12M rows on 4 cores those come to 95 s and 175 s (*computed*), after a founding and a state sync. Neither the script nor the product stalled.
+
+**One thing was changed.** A sender and a receiver held an image to the same limit on memory, which counts the sizes of structures. Two builds could thus have disagreed, and a chunk that one sent would never have passed the other.
+A receiver now allows twice as much.
+
+**The price of a copy held.** `costliest` makes no steps, so blocks of twelve steps were run on nine shapes of rows: ordered, scattered, wide, and chains of up to 2,400 branches. In a debug build they took 115 to 660 ns of CPU
+for each unit, and single steps up to 760. The documented bound is 833. Scattered short rows were dearest, and took 410 to 490 ns under rules 3. No block took over 41 MB for an index, or 53 for a view with a group for each row. The reserve for a block is 210, and `job_costs` holds steps to a third of it.
+
+**A step cannot roll back.** It stands alone, its limit on work is lifted, and a row that it rejects fails the job and not the transaction.
+
+**No row that has left a trie is sent.** A new test decodes every image of every proof while random blocks and saves go on.
+
+**Faults.** Four validators built two indexes and two views beside a load, while three recorded clients wrote and erased. One validator was killed, then all, and one was paused and one emptied. A mirror joined, and a runner and an update were killed.
+The backup had exactly the confirmed writes, and each server's index and view agreed with it. Its file had none of the erased values, and all that were kept. No update passed a flipped bit that a whole check then found.
