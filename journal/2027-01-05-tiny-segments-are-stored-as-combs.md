@@ -9,7 +9,7 @@ summary: Runs of tiny segments leave memory, so hostile keys cost at most 23 byt
 that could not be parked with each full block on Openhand's schema. Within minutes, one member could stop every validator with `TooLittleMemory`.
 
 **The decision.** A run of five or more branches with light segments beside them is stored on disk as one *comb*, with a hole for the large
-subtree below it. [docs/storage.md](../docs/storage.md#combs) describes it. No hash, root or proof changes. The file's format is now 5.
+subtree below it. [docs/storage.md](../crates/trie/src/comb.rs) describes it. No hash, root or proof changes. The file's format is now 5.
 
 All figures are *measured* unless marked. The machine was busy, so they count bytes and instructions where they can.
 
