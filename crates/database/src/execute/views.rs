@@ -18,8 +18,10 @@ const BYTES_PER_WORK: usize = 128;
 #[derive(Default)]
 pub struct ChangedGroups {
     groups: Vec<ChangedGroup>,
-    /// By trie and key, each one's place in `groups`.
-    places: HashMap<(usize, Vec<u8>), usize>,
+    /// By its [`ChangedGroup::id`], each one's place in `groups`.
+    places: HashMap<Arc<[u8]>, usize>,
+    /// The id of the group that is being counted in. Most rows find theirs without an allocation.
+    id: Vec<u8>,
     /// How many groups earlier transactions have changed.
     settled: usize,
     /// For each change that the current transaction has made to one of those, its place and the figures that it had.
@@ -28,7 +30,8 @@ pub struct ChangedGroups {
 
 struct ChangedGroup {
     trie: usize,
-    key: Vec<u8>,
+    /// Its key in its trie, and then the number of that trie.
+    id: Arc<[u8]>,
     /// The group's row before or after its first change, whichever exists. It supplies the keys.
     row: Arc<[u8]>,
     /// The figures of the row that the trie has now.
@@ -57,11 +60,14 @@ pub fn count_in(
     sign: i128,
 ) -> Result<(), Failure> {
     let Some(group) = view.group_of(row) else { return Ok(()) };
-    let id = (trie, tables.schema().shapes[trie].key.of(&group, Era::Live));
-    tables.work.charge(1 + ((id.1.len() + size_of::<i128>() * view.totals.size()) / BYTES_PER_WORK) as u64)?;
-    if let Some(&place) = tables.groups.places.get(&id) {
+    let (shape, id) = (&tables.schema().shapes[trie], &mut tables.groups.id);
+    id.clear();
+    shape.key.write(&group, Era::Live, id);
+    tables.work.charge(1 + ((id.len() + size_of::<i128>() * view.totals.size()) / BYTES_PER_WORK) as u64)?;
+    id.extend(trie.to_le_bytes());
+    if let Some(&place) = tables.groups.places.get(&tables.groups.id[..]) {
         let ChangedGroups { groups, settled, undo, .. } = &mut tables.groups;
-        undo.extend((place < *settled).then(|| (place, groups[place].figures.clone())));
+        undo.extend((place < *settled).then(|| (place, Figures::from_slice(&groups[place].figures))));
         view.count(&mut groups[place].figures, row, sign);
         return Ok(());
     }
@@ -83,9 +89,10 @@ pub fn count_in(
         }
     }
     let row = new.or(old).expect("a group that has no row can only gain one");
-    let ChangedGroups { groups, places, .. } = &mut tables.groups;
+    let ChangedGroups { groups, places, id, .. } = &mut tables.groups;
+    let id = Arc::<[u8]>::from(&id[..]);
     places.insert(id.clone(), groups.len());
-    groups.push(ChangedGroup { trie, key: id.1, row, written: figures.clone(), figures });
+    groups.push(ChangedGroup { trie, id, row, written: Figures::from_slice(&figures), figures });
     Ok(())
 }
 
@@ -107,23 +114,24 @@ impl ChangedGroups {
             self.groups[place].figures = figures;
         }
         for group in self.groups.drain(self.settled..) {
-            self.places.remove(&(group.trie, group.key));
+            self.places.remove(&group.id);
         }
     }
 
     /// Gives each group that has changed more than once its last figures. Its first change has paid for its path.
     pub fn write_to(self, schema: &Schema, drafts: &mut [TrieMut]) {
-        for ChangedGroup { trie, key, row, written, figures } in self.groups {
+        for ChangedGroup { trie, id, row, written, figures } in self.groups {
             if written == figures {
                 continue;
             }
+            let key = &id[..id.len() - size_of::<usize>()];
             let view = schema.view_in(trie).expect("a block has one schema");
             let group = row::decode(&view.groups, &row).expect("it was decoded or encoded in this block");
             if written[0] != 0 {
-                drafts[trie].set(&key, None);
+                drafts[trie].set(key, None);
             }
             if let Some(new) = view.row(&group, &figures) {
-                drafts[trie].set(&key, Some(row::encode(&new).into()));
+                drafts[trie].set(key, Some(row::encode(&new).into()));
             }
         }
     }
