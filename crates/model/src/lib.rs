@@ -63,6 +63,7 @@ pub use query::{
     function::Function,
     order::{Cursor, Order, Rank, Sort},
     over::ViewScan,
+    percentiles::{Percentile, Span, SpanScan, at_rank},
     totals::{Bucket, Group, Grouping, Measure, Tally, Totals, Wanted},
 };
 pub use reason::Reason;

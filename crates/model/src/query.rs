@@ -10,6 +10,7 @@ pub(crate) mod function;
 mod implication;
 pub(crate) mod order;
 pub(crate) mod over;
+pub(crate) mod percentiles;
 pub(crate) mod strict;
 pub(crate) mod totals;
 

@@ -74,6 +74,8 @@ pub struct Rules {
     pub has_sites: bool,
     /// Whether a table may have materialized views. See [`crate::MaterializedView`].
     pub has_materialized_views: bool,
+    /// Whether every server reads [`crate::Wanted::Percentiles`]. No block depends on it.
+    pub has_percentile_proofs: bool,
     /// Whether the members can agree on a [`crate::WitnessList`].
     pub lists_witnesses: bool,
     /// Whether a member can reserve ids, and has UUIDs of its own, so that a transaction can generate its values itself.
@@ -149,6 +151,7 @@ impl Rules {
         has_capacity: false,
         has_sites: false,
         has_materialized_views: false,
+        has_percentile_proofs: false,
         lists_witnesses: false,
         has_reserved_values: false,
         has_conditional_writes: false,
@@ -216,6 +219,7 @@ impl Rules {
         has_capacity: true,
         has_sites: true,
         has_materialized_views: true,
+        has_percentile_proofs: true,
         lists_witnesses: true,
         has_reserved_values: true,
         has_conditional_writes: true,
@@ -243,6 +247,7 @@ impl Rules {
             && self.has_capacity
             && self.has_sites
             && self.has_materialized_views
+            && self.has_percentile_proofs
             && self.lists_witnesses
             && self.has_reserved_values
             && self.has_conditional_writes

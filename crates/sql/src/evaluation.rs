@@ -11,6 +11,7 @@ mod block;
 mod group;
 mod input;
 mod join;
+mod percentiles;
 mod read;
 mod set;
 mod subquery;

@@ -63,6 +63,7 @@ pub use operand::Operand;
 pub use period::period_name;
 pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Sorted, Source, Window};
 pub use provenance::{Planned, Provenance, Sql};
+pub use pushdown::scans_fit_in_request;
 pub use relation::Compound;
 pub use schema::Schema;
 pub use split::Splitter;

@@ -21,6 +21,7 @@ use crate::{Dialect, Plan};
 pub use fixed_point::{aligned, for_servers};
 pub use join::NoKey;
 pub use lower::{Lowering, is_decodable, whole_seconds};
+pub use wanted::groups_as_its_scan;
 
 /// One scan of a query is kept for finding the height of a time.
 pub const TABLES_MAX: usize = Query::SCANS_MAX - 1;
@@ -30,7 +31,11 @@ const SCAN_SIZE_MAX: usize = Scan::SIZE_MAX / 2;
 pub const SCANS_BYTES_MAX: usize = troth_model::Request::BYTES_MAX / 2;
 
 pub fn fits_in_request(plan: &Plan) -> bool {
-    let scans = plan.sources.iter().map(|source| &source.scan);
+    scans_fit_in_request(plan.sources.iter().map(|source| &source.scan))
+}
+
+/// Whether one request has room for all of them, and for their cursors.
+pub fn scans_fit_in_request<'s>(scans: impl Iterator<Item = &'s Scan> + Clone) -> bool {
     scans.clone().all(|scan| scan.size() <= SCAN_SIZE_MAX)
         && scans.map(|scan| wire::encode(scan).len()).sum::<usize>() <= SCANS_BYTES_MAX
 }

@@ -5,6 +5,7 @@ use troth_sql::Schema;
 
 pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
 pub const VIEWS: &str = include_str!("../../../examples/openhand/views.sql");
+pub const SUMMARIES: &str = include_str!("../../../examples/openhand/summaries.sql");
 pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql");
 pub const SAFEGUARDS: &str = include_str!("../../../examples/openhand/safeguards.sql");
 pub const CLOSED_BOOKS: &str = include_str!("../../../examples/openhand/closed-books.sql");
@@ -24,7 +25,7 @@ pub enum Rules {
     Solvent,
     /// [`SOLVENCY`] and [`VIEWS`].
     Audited,
-    /// Those, [`SAFEGUARDS`], [`CLOSED_BOOKS`] and [`NAMES`]. A ledger must be made [`crate::workload::Ledger::with_own_ids`].
+    /// Those, [`SAFEGUARDS`], [`CLOSED_BOOKS`], [`NAMES`] and [`SUMMARIES`]. A ledger must be made [`crate::workload::Ledger::with_own_ids`].
     Safeguarded,
 }
 
@@ -39,6 +40,9 @@ pub fn catalogue(rules: Rules) -> Catalogue {
     }
     if matches!(rules, Rules::Audited | Rules::Safeguarded) {
         schema.read(VIEWS).expect("the example is valid");
+    }
+    if rules == Rules::Safeguarded {
+        schema.read(SUMMARIES).expect("the example is valid");
     }
     schema.finish()
 }

@@ -182,6 +182,7 @@ impl Answer {
         if let Some(Query { as_of: moment @ Moment::Now, .. }) = &mut self.query {
             *moment = Moment::Height(height);
         }
+        self.steps.iter_mut().for_each(|steps| steps.carried.is_pinned = true);
         self
     }
 
@@ -364,10 +365,10 @@ impl Answer {
         } else if self.failure.is_none() {
             self.as_of = Some(as_of);
             self.erasures.note_header(header.0);
-            self.failure = self.advance(&asked, pieces).err();
-            if self.failure.is_none() && self.steps.is_some() {
-                self.failure = self.step(header).err();
-            }
+            self.failure = match self.steps {
+                Some(_) => self.advance_steps(&asked, pieces, header).err(),
+                None => self.advance(&asked, pieces).err(),
+            };
             self.keep_incomplete(Some(asked));
         }
         self.failure.clone().map_or(Ok(()), Err)

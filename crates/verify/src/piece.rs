@@ -6,11 +6,13 @@
 //! The root comes first. Until it has checked out, the proof is only decoded and hashed, so a liar cannot have the
 //! query evaluated on rows that it made up to be slow.
 
+mod percentiles;
+
 use crate::{Rejection, answer::is_order_of_an_index};
 use std::collections::BTreeMap;
 use troth_model::{
     Catalogue, Condition, Cursor, Era, Group, Hash, Index, Layout, Malformed, Match, Need, Part, Place, Requirement,
-    Split, Summary, Table, TrieId, Value,
+    Split, Summary, Table, TrieId, Value, Wanted,
     proof::{self, NODES_MAX, Node, PieceHead, ProofReader},
     row::{self, Cells},
     seal, state,
@@ -57,6 +59,9 @@ pub(crate) struct Proofs<'a> {
     rows_left: usize,
 }
 
+/// Takes the key and the totals of one row or sealed subtree that counts. Its root has been checked.
+type EachLeaf<'e> = &'e mut dyn FnMut(Vec<Value>, Group);
+
 /// The leaves of a pruned trie.
 #[derive(Default)]
 struct Leaves<'a> {
@@ -81,9 +86,13 @@ impl<'a> Proofs<'a> {
         let bytes_before = self.reader.0.len();
         let head = PieceHead::read(&mut self.reader)?;
         let table = self.catalogue.table(requirement.scan.table).ok_or(Malformed("query: it names no table"))?;
+        let wanted = requirement.scan.totals.as_ref().map(|totals| &totals.wanted);
         let mut piece = match table.indexes.get(usize::from(head.index)) {
             Some(index) if index.is_view() => self.piece_of_view(&requirement, head, table, index)?,
-            _ => self.piece(requirement, head, table, None)?,
+            _ if matches!(wanted, Some(Wanted::Percentiles(_))) => {
+                self.piece_of_percentiles(requirement, head, table)?
+            }
+            _ => self.piece(requirement, head, table, None, None)?,
         };
         piece.cost.bytes = bytes_before - self.reader.0.len();
         Ok(piece)
@@ -104,7 +113,7 @@ impl<'a> Proofs<'a> {
         // A cursor is in the columns of the base table, so no piece of a view can end at one.
         let over = asked.over(table, &view, is_narrowed).filter(|_| head.end.is_none()).ok_or(Rejection::UnfitView)?;
         let requirement = Requirement::new(&over.scan, Condition::TRUE, None);
-        let mut piece = self.piece(requirement, head, &view.groups, view.groups.indexes.first())?;
+        let mut piece = self.piece(requirement, head, &view.groups, view.groups.indexes.first(), None)?;
         piece.groups.values_mut().for_each(|group| *group = over.group(group));
         for row in std::mem::take(&mut piece.rows) {
             let (key, group) = over.group_of_row(&row);
@@ -114,12 +123,14 @@ impl<'a> Proofs<'a> {
     }
 
     /// `table` is the one that the proof's rows belong to. For the groups of a view, `of_view` is its only index.
+    /// If `each_leaf` is given, it takes the totals in place of the piece.
     fn piece(
         &mut self,
         mut requirement: Requirement,
         head: PieceHead,
         table: &Table,
         of_view: Option<&Index>,
+        each_leaf: Option<EachLeaf>,
     ) -> Result<Piece, Rejection> {
         let scan = requirement.scan;
         let index = Self::follow_head(head, &mut requirement)?;
@@ -132,8 +143,13 @@ impl<'a> Proofs<'a> {
 
         let follows_index =
             requirement.end.as_ref().is_some_and(|end| is_order_of_an_index(&end.order, scan, self.catalogue));
-        let mut found =
-            Found { requirement: &requirement, follows_index, piece: Piece::default(), rows_left: self.rows_left };
+        let mut found = Found {
+            requirement: &requirement,
+            follows_index,
+            each_leaf,
+            piece: Piece::default(),
+            rows_left: self.rows_left,
+        };
         for part in &parts {
             let index = of_view.map_or_else(|| index_of(part, table, &requirement), Ok)?;
             for &era in requirement.eras() {
@@ -252,15 +268,16 @@ fn index_of<'t>(part: &Part, table: &'t Table, requirement: &Requirement) -> Res
 }
 
 /// What the proven leaves of a piece's tries have shown so far.
-struct Found<'d> {
+struct Found<'d, 'e> {
     requirement: &'d Requirement<'d>,
     /// Whether the piece is cut in the order of an index.
     follows_index: bool,
+    each_leaf: Option<EachLeaf<'e>>,
     piece: Piece,
     rows_left: usize,
 }
 
-impl Found<'_> {
+impl Found<'_, '_> {
     fn seals(&mut self, part: &Part, layout: &Layout, era: Era, summaries: &[u8]) -> Result<(), Rejection> {
         let totals = self.requirement.scan.totals.as_ref();
         let mut summaries = Reader(summaries);
@@ -326,6 +343,10 @@ impl Found<'_> {
 
     fn count(&mut self, rows: Option<(Vec<Value>, Group)>) -> Result<(), Malformed> {
         let Some((key, more)) = rows else { return Ok(()) };
+        if let Some(each_leaf) = &mut self.each_leaf {
+            each_leaf(key, more);
+            return self.spend_row();
+        }
         match self.piece.groups.get_mut(&key) {
             Some(group) => group.merge(more),
             None => {

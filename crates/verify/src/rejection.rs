@@ -64,6 +64,8 @@ pub enum Rejection {
     OutsidePartialIndex,
     #[error("the proof is from a materialized view that cannot stand for the query")]
     UnfitView,
+    #[error("the counts in the proof do not settle a percentile")]
+    UnsettledPercentile,
     #[error("the proof splits an OR, but does not prove each side of it once")]
     BadSplit,
     #[error("the proof hides {hidden} row(s) that may belong in the answer")]

@@ -1,5 +1,6 @@
 //! Proving one piece of a scan: choose an index, decide how far the piece goes, and prune by the one rule.
 
+mod percentiles;
 mod view;
 
 use super::{
@@ -45,6 +46,9 @@ impl<'a> Piece<'a> {
         let size = scan.size().max(32);
         let budget = Budget { nodes: self.nodes_max.min(budget.nodes * 32 / size), bytes: budget.bytes * 32 / size };
 
+        if self.prove_by_spans(table, budget, out)? {
+            return Ok(Gathered::new());
+        }
         if let Some(rows) = self.prove_by_view(table, budget, out)? {
             return Ok(rows);
         }

@@ -1,8 +1,8 @@
 //! Well-formed lies. Each decodes as well as the truth, so only the verifier's reasoning can catch it.
 
 use troth_model::{
-    Catalogue, Cell, Comparison, Condition, Cursor, Ending, Moment, Query, Receipt, Reply, Request, SignedTransaction,
-    Value, Version, row,
+    Catalogue, Cell, Comparison, Condition, Cursor, Ending, Hash, Moment, Query, Receipt, Reply, Request,
+    SignedTransaction, Value, Version, row,
 };
 use troth_testkit::forgery::{Forgery, Node, Pruned};
 
@@ -31,6 +31,20 @@ pub fn with_one_row(edit: Edit, query: &Query, catalogue: &Catalogue, truth: &[u
     let trie = piece.tries.first_mut()?;
     let at = trie.find(|row| scan.condition.selects(row) && last.iter().all(|last| last.reaches(row)))?;
     edit(trie, at);
+    Some(forgery.encode())
+}
+
+/// The reply `truth`, with so much sealed that its bounds suggest another percentile. `None` if it is of none.
+pub fn with_loose_percentile(query: &Query, catalogue: &Catalogue, truth: &[u8]) -> Option<Vec<u8>> {
+    query.scans.first()?.by_spans()?;
+    let sent =
+        Reply::decode(truth).ok()?.catalogue.get(size_of::<Hash>()..).and_then(|sent| Catalogue::decode(sent).ok());
+    let mut forgery = Forgery::read(query, sent.as_ref().unwrap_or(catalogue), truth).ok()?;
+    let trie = forgery.pieces.last_mut()?.tries.first_mut()?;
+    let is_lowest = |nodes: &[Node]| nodes[0] == Node::Branch && !nodes[1..].contains(&Node::Branch);
+    let lowest =
+        Vec::from_iter(trie.nodes.windows(3).enumerate().filter(|(_, nodes)| is_lowest(nodes)).map(|(at, _)| at));
+    lowest.into_iter().rev().for_each(|at| trie.seal(at));
     Some(forgery.encode())
 }
 

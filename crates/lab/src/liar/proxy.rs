@@ -104,7 +104,11 @@ impl Proxy {
             lies::with_one_row(edit, &request.query, &self.catalogue, &truth).map_or(truth, Bytes::from)
         };
         let reply = match (lie, transaction) {
-            (Lie::OmitRow, _) => edited(lies::omit, truth.await?),
+            (Lie::OmitRow, _) => {
+                let truth = truth.await?;
+                lies::with_loose_percentile(&request.query, &self.catalogue, &truth)
+                    .map_or_else(|| edited(lies::omit, truth), Bytes::from)
+            }
             (Lie::AlterRow, _) => edited(lies::alter, truth.await?),
             (Lie::ReplayStale, None) => self.replay(&request).await?,
             (Lie::AnswerAnother, None) => self.ask(&lies::neighbour(request)).await?,

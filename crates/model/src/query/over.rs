@@ -80,7 +80,7 @@ impl ViewScan<'_> {
             return None;
         }
         match &self.asked.wanted {
-            Wanted::All => return None,
+            Wanted::All | Wanted::Percentiles(_) => return None,
             Wanted::Distinct(place) => {
                 let place = Some(usize::from(*place)).filter(|&place| place < self.totals.group_by.len())?;
                 // This column is NULL in every live row, and every summary says so.

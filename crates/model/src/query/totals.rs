@@ -1,6 +1,6 @@
 //! Counts, sums and extremes of groups of rows, from the rows themselves or from a summary of them.
 
-use crate::{Cell, ColumnId, Comparison, Layout, Period, Rows, Summary, Value, row, wire};
+use crate::{Cell, ColumnId, Comparison, Layout, Percentile, Period, Rows, Summary, Value, row, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 
@@ -17,7 +17,7 @@ pub struct Totals {
     pub wanted: Wanted,
 }
 
-/// Which groups the client needs. This is a permission for a proof from a materialized view, and any other proof shows them all.
+/// Which groups the client needs. This is only a permission, and a proof that cannot use it shows them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Wanted {
     #[default]
@@ -27,6 +27,9 @@ pub enum Wanted {
     /// The `first` of the groups that meet every comparison in `having`. Both number a group's values as if it were a row of its
     /// keys, its number of rows and its measures.
     Some { having: Vec<(ColumnId, Comparison, i64)>, first: Rows },
+    /// The values of the last grouping need only give these percentiles, within each group of the others. NULLs have no rank.
+    /// The rows of one value may then be counted under a lesser one. See [`crate::SpanScan`].
+    Percentiles(Vec<Percentile>),
 }
 
 /// Encodes the totals of a scan. Unless they are narrowed, the bytes are those of any `Option`.
@@ -105,6 +108,7 @@ impl Totals {
         let edges = |by: &Grouping| if let Bucket::Band(edges) = &by.bucket { edges.len() } else { 0 };
         let narrowing = match &self.wanted {
             Wanted::Some { having, first } => 8 * having.len() + 2 * first.order.0.len(),
+            Wanted::Percentiles(percentiles) => 2 * percentiles.len(),
             _ => 0,
         };
         self.group_by.iter().map(|by| 1 + edges(by)).sum::<usize>() + self.measures.len() + narrowing

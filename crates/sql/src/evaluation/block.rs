@@ -19,6 +19,10 @@ impl Evaluation {
         if contexts.rows.len() == 1 {
             if let Some(table) = self.read(&block, demand.is_answer)? {
                 return Ok(table);
+            } else if let Some(groups) = self.groups_by_counts(&block, contexts)? {
+                let having = block.plan.aggregation.take().map_or(Vec::new(), |groups| groups.having.conjuncts());
+                let groups = self.filter(groups, &having)?;
+                return self.results(&block, &groups);
             }
         } else if self.is_better_apart(&block, contexts) {
             let mut all = Table::default();
@@ -46,15 +50,20 @@ impl Evaluation {
             table = self.stage(&mut |this| group::groups(&table, &groups, contexts, this.room()))?;
             table = self.filter(table, &having)?;
         }
+        self.results(&block, &table)
+    }
+
+    /// The select list and the page, from the rows or the groups in `table`.
+    fn results(&mut self, block: &Block, table: &Arc<Table>) -> Run {
         let mut results = Vec::from_iter(block.plan.results().cloned());
-        results.iter_mut().try_for_each(|formula| self.resolve(formula, &table))?;
+        results.iter_mut().try_for_each(|formula| self.resolve(formula, table))?;
         let rows = if block.has_windows() {
-            let table = window::with_windows(&table, &mut results, self.room())?;
+            let table = window::with_windows(table, &mut results, self.room())?;
             table.project(&results, self.room().saturating_sub(table.bytes))?
         } else {
             table.project(&results, self.room())?
         };
-        Ok(page(rows, &block).into())
+        Ok(page(rows, block).into())
     }
 
     fn is_better_apart(&self, block: &Block, contexts: &Table) -> bool {

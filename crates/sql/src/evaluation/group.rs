@@ -1,6 +1,6 @@
 //! GROUP BY over rows in memory, with the aggregates that need all of a group's rows at once.
 
-use troth_model::sorting;
+use troth_model::{Percentile, at_rank, sorting};
 
 use super::Run;
 use super::table::{Table, evaluate_all};
@@ -62,12 +62,21 @@ fn aggregate(aggregate: &Aggregate, rows: &[&[Operand]], room: usize) -> Run<Ope
         entries.rows.dedup();
     }
     entries.sort_by(&|a, b| SortKey::compare(&aggregate.order, &a.values[2..], &b.values[2..]));
+    if let Some(wanted) = aggregate.percentile() {
+        let mut counted = Vec::from_iter(entries.rows.into_iter().map(|mut entry| (entry.values.swap_remove(0), 1)));
+        if wanted.descending {
+            counted.reverse();
+        }
+        return Ok(percentile(wanted, &counted)?);
+    }
     Ok(of_sorted(function, &Vec::from_iter(entries.rows.iter().map(|entry| (&entry.values[0], &entry.values[1]))))?)
 }
 
 /// Takes each value with its parameter.
 fn of_sorted(function: Sorted, entries: &[(&Operand, &Operand)]) -> Computed {
-    let Some(&(_, parameter)) = entries.first() else { return Ok(Operand::Null) };
+    if entries.is_empty() {
+        return Ok(Operand::Null);
+    }
     Ok(match function {
         // Each value but the first comes after the separator of its own row.
         Sorted::Concatenation => {
@@ -78,17 +87,21 @@ fn of_sorted(function: Sorted, entries: &[(&Operand, &Operand)]) -> Computed {
             let runs = entries.chunk_by(|a, b| a.0 == b.0);
             runs.rev().max_by_key(|run| run.len()).map_or(Operand::Null, |run| run[0].0.clone())
         }
-        _ if parameter.is_null() => Operand::Null,
-        Sorted::DiscretePercentile => {
-            let count = (parameter.float()? * entries.len() as f64).ceil() as usize;
-            entries[count.saturating_sub(1)].0.clone()
-        }
-        Sorted::ContinuousPercentile => {
-            let place = parameter.float()? * (entries.len() - 1) as f64;
-            let (below, above) = (entries[place as usize].0, entries[place.ceil() as usize].0);
-            if place.fract() == 0.0 { below.clone() } else { between(below, above, place.fract())? }
-        }
+        // Their fraction is NULL.
+        Sorted::DiscretePercentile | Sorted::ContinuousPercentile => Operand::Null,
     })
+}
+
+/// Takes the values in ascending order, each with how often it occurs.
+pub fn percentile(percentile: Percentile, counted: &[(Operand, u64)]) -> Computed {
+    let count = counted.iter().map(|(_, count)| count).sum();
+    if count == 0 {
+        return Ok(Operand::Null);
+    }
+    let (ranks, fraction) = percentile.place(count);
+    let value_at = |rank| at_rank(counted.iter().map(|(value, count)| (value, *count)), rank);
+    let [first, second] = ranks.map(|rank| value_at(rank).expect("a rank is below the count"));
+    if fraction == 0.0 { Ok(first.clone()) } else { between(first, second, fraction) }
 }
 
 fn between(below: &Operand, above: &Operand, fraction: f64) -> Computed {

@@ -21,24 +21,27 @@ impl Evaluation {
         if let ([plan], true) = (&plans[..], is_answer) {
             return Err(Stop::Needs(Step::Stream(plan.clone().into())));
         }
-        let mut parts = Vec::new();
-        for plan in plans {
-            parts.push(self.stage(&mut |this| {
-                if !mem::take(&mut this.has_rows) {
-                    return Err(Stop::Needs(Step::Read(Box::new(Plan { headings: Vec::new(), ..plan.clone() }))));
-                }
-                if block.plan.order.is_empty() {
-                    this.received.sort();
-                }
-                Ok(mem::take(&mut this.received).into())
-            })?);
-        }
+        let is_ordered = !block.plan.order.is_empty();
+        let mut parts = plans.iter().map(|plan| self.read_plan(plan, is_ordered)).collect::<Run<Vec<_>>>()?;
         if parts.len() == 1 {
             return Ok(parts.pop());
         }
         let mut all = Table::default();
         parts.iter().flat_map(|part| &part.rows).try_for_each(|row| all.add(0, row.values.clone(), self.room()))?;
         Ok(Some(all.into()))
+    }
+
+    /// The rows of `plan`. Unless it `is_ordered`, they are sorted by their values.
+    pub(super) fn read_plan(&mut self, plan: &Plan, is_ordered: bool) -> Run {
+        self.stage(&mut |this| {
+            if !mem::take(&mut this.has_rows) {
+                return Err(Stop::Needs(Step::Read(Box::new(Plan { headings: Vec::new(), ..plan.clone() }))));
+            }
+            if !is_ordered {
+                this.received.sort();
+            }
+            Ok(mem::take(&mut this.received).into())
+        })
     }
 
     /// A list that is too long to send is asked for in parts, if an index can look its values up and the parts' rows simply

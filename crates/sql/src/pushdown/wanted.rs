@@ -51,6 +51,16 @@ fn wanted_by(plan: &Plan) -> Option<Wanted> {
     }
 }
 
+/// Whether the groups of a plan are just those of its only scan, with the keys in the same order.
+pub fn groups_as_its_scan(plan: &Plan) -> bool {
+    let ([source], Some(Aggregation { keys, .. })) = (&plan.sources[..], &plan.aggregation) else { return false };
+    let lowering = Lowering(source.slots.clone());
+    let is_alike = |totals: &Totals| {
+        keys.iter().map(|key| place_of(key, totals, &lowering)).eq((0..totals.group_by.len()).map(Some))
+    };
+    plan.filter == Formula::TRUE && source.scan.only_totals().is_some_and(is_alike)
+}
+
 /// The place of the grouping whose keys sort and group as the values of `key` do.
 fn place_of(key: &Formula, totals: &Totals, lowering: &Lowering) -> Option<usize> {
     let grouping = match key {

@@ -49,7 +49,8 @@ fn the_example_questions_are_all_answered() {
 
 #[test]
 fn openhands_views_change_no_answer_and_prove_the_greatest_payees() {
-    let views = [openhand::VIEWS, include_str!("../../../../examples/openhand/more-views.sql")].concat();
+    let views =
+        [openhand::VIEWS, openhand::SUMMARIES, include_str!("../../../../examples/openhand/more-views.sql")].concat();
     let [plain, viewed] = ["", &views].map(|views| ledger(&[openhand::SCHEMA, views].concat()));
     let mut questions = troth_sql::Splitter::new();
     questions.push(include_str!("../../../../examples/openhand/audits.sql"));
@@ -288,4 +289,23 @@ fn a_poll_takes_the_index_that_gathers_the_watched_rows() {
     // A partial index gathers this country's payments, but lacks its donations.
     let all = "SELECT id FROM entries FOR SYSTEM_TIME ALL WHERE country = 42";
     bytes_if_same(&test_chain, &format!("{all} AND (_since > -1 OR _until > -1)"), all);
+}
+
+#[test]
+fn percentiles_come_from_counts_in_one_or_two_replies() {
+    let test_chain = ledger(openhand::SCHEMA);
+    let median = "percentile_cont(0.5) WITHIN GROUP (ORDER BY amount)";
+    for (replies, question) in [
+        (1, format!("{median} FROM entries WHERE fund = 0 AND kind = 'donation'")),
+        (1, format!("{median}, {} FROM entries WHERE fund = 0", median.replace("cont(0.5", "disc(0.9"))),
+        (1, format!("{median} FILTER (WHERE kind = 'payment') FROM entries WHERE charity = 0")),
+        (2, format!("kind, month(at), count(*), {median} FROM entries WHERE fund = 0 GROUP BY 1, 2")),
+    ] {
+        let sql = format!("SELECT {question}");
+        let [(expected, bytes_of_rows), (rows, bytes)] =
+            [Dialect::V4, Dialect::V5].map(|dialect| planned_by(dialect, &test_chain, &sql));
+        assert_eq!(rows.unwrap(), expected.unwrap(), "{sql}");
+        assert!(bytes < 50_000 && bytes_of_rows > 5 * bytes, "{bytes} of {bytes_of_rows} bytes for {sql}");
+        assert_eq!(test_chain.select(&sql).replies, replies, "{sql}");
+    }
 }

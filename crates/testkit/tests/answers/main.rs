@@ -14,6 +14,7 @@ mod history;
 mod hostile_keys;
 mod known_issues;
 mod language;
+mod later_steps;
 mod letters;
 mod meaning;
 mod pages;

@@ -7,6 +7,7 @@ mod exact;
 mod named;
 mod narrow;
 mod partial;
+mod percentiles;
 mod plain;
 mod split;
 mod timely;

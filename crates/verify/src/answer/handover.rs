@@ -48,7 +48,8 @@ impl Answer {
         let is_fragmented = has_more_batches && self.waiting.iter().any(|batch| batch.len() < BATCH_ROWS_MIN);
         // The partners of a whole batch of an ordered join must fit in memory, and its server chose how large it is.
         let holds_rows_back = !self.plan.order.is_empty() && !self.waiting.is_empty();
-        worst.max(if is_fragmented || holds_rows_back { Handover::Costly } else { Handover::Harmless })
+        let is_cut = self.steps.as_ref().is_some_and(|steps| steps.carried.is_cut());
+        worst.max(if is_fragmented || holds_rows_back || is_cut { Handover::Costly } else { Handover::Harmless })
     }
 }
 

@@ -1,12 +1,16 @@
 //! Answers a compound query. Its [`Evaluation`] asks for one plain plan after another, and the [`Answer`] reads each in turn,
 //! as it would read a whole query. All are read at the height of the first, and the evaluation sees nothing but their rows.
+//! For the sake of a materialized view, the answer may forget them all and [begin again](present).
+
+mod present;
 
 use std::{iter, sync::Arc};
 
-use troth_model::{Catalogue, Condition, Datum, Height, Moment, Range, Statement, Timestamp, wire};
+use troth_model::{Catalogue, Condition, Datum, Height, Moment, Query, Range, Scan, Statement, Timestamp, wire};
 use troth_sql::{Compound, Evaluation, EvaluationError, Operand, Plan, Step};
 
-use super::{Answer, AnswerBudget, AnswerError, Explanation, output};
+use super::{Answer, AnswerBudget, AnswerError, Explanation, budget, output};
+use crate::Piece;
 
 /// Conditions travel in the transaction. If one is longer than this, its whole table counts as read.
 const RANGE_BYTES_MAX: usize = 64 << 10;
@@ -30,6 +34,7 @@ pub struct Steps {
     pub shows_own_writes: bool,
     /// The answer's rows, unless they are those of the last plan. For EXPLAIN, those of the plans that are finished.
     pub rows: Vec<Vec<Datum>>,
+    pub carried: present::Carried,
 }
 
 /// What the plan that is being read is for.
@@ -67,7 +72,7 @@ impl Steps {
     }
 
     pub fn bytes(&self) -> usize {
-        self.evaluation.bytes()
+        self.evaluation.bytes() + self.carried.bytes()
     }
 
     pub fn final_bytes(&self) -> usize {
@@ -93,7 +98,7 @@ impl Answer {
             }
         };
         let first = Answer::new(Plan { as_of: query.as_of, ..plan }, budget);
-        let (as_of, writes, ranges, rows) = Default::default();
+        let (as_of, writes, ranges, rows, carried) = Default::default();
         let steps = Steps {
             query: query.into(),
             compound,
@@ -105,18 +110,68 @@ impl Answer {
             ranges,
             shows_own_writes: false,
             rows,
+            carried,
         };
         Answer { steps: Some(steps.into()), ..first }
     }
 
-    /// Follows each reply, which was proven under a header of this height and date. Once a plan is complete, it starts the next.
+    /// Takes each reply, which was proven under a header of this height and date.
+    #[inline(never)]
+    pub(super) fn advance_steps(
+        &mut self,
+        asked: &Query,
+        mut pieces: Vec<Piece>,
+        header: (Height, Timestamp),
+    ) -> Result<(), AnswerError> {
+        let Some(steps) = &mut self.steps else { return Ok(()) };
+        steps.carried.take_pieces(&asked.scans[0], &mut pieces, &steps.compound.catalogue);
+        // An index has had its chance, and needs several pages.
+        let is_costly = pieces[0].end.is_some() && self.as_of != Some(header.0) && self.waiting.is_empty();
+        if is_costly && steps.carried.may_carry(&asked.scans[0], &steps.compound.catalogue) {
+            let spent_bytes = self.fruitless_bytes + budget::charge(&pieces);
+            if let Some(again) = self.begun_again(&asked.scans[0], spent_bytes) {
+                *self = again;
+                return self.budget.allow_proof(spent_bytes);
+            }
+        }
+        self.advance(asked, pieces)?;
+        self.step(header)
+    }
+
+    /// Once a plan is complete, it starts the next. It goes on for as long as the first reply has carried their pieces.
     #[inline(never)]
     pub(super) fn step(&mut self, header: (Height, Timestamp)) -> Result<(), AnswerError> {
-        let Some(mut steps) = self.steps.take() else { return Ok(()) };
-        let next =
-            self.next_plan(&mut steps, header).and_then(|plan| plan.map_or(Ok(()), |plan| self.start(plan, &steps)));
-        self.steps = Some(steps);
-        next
+        while let Some(mut steps) = self.steps.take() {
+            let started = self.next_plan(&mut steps, header).and_then(|plan| match plan {
+                Some(plan) => self.start(plan, &steps).map(|()| steps.reads_a_table()),
+                None => Ok(false),
+            });
+            let steps = self.steps.insert(steps);
+            let Some(asked) = started?.then(|| self.query.clone()).flatten() else { break };
+            let (scan, catalogue) = (&asked.scans[0], &steps.compound.catalogue);
+            if let Some(piece) = steps.carried.piece_for(scan).cloned() {
+                self.as_of = steps.as_of;
+                self.advance(&asked, vec![piece])?;
+                continue;
+            }
+            if steps.carried.is_worth_carrying(scan, self.fruitless_bytes, catalogue)
+                && let Some(again) = self.begun_again(scan, self.fruitless_bytes)
+            {
+                *self = again;
+            }
+            break;
+        }
+        Ok(())
+    }
+
+    /// The same query from its start, with a first reply that will prove `scan` too. It is `None` if the height is not free.
+    /// A scan that a view can stand for gives only totals, so no row has been handed over before it is complete.
+    fn begun_again(&self, scan: &Scan, spent_bytes: u64) -> Option<Answer> {
+        let steps = self.steps.as_ref().filter(|steps| steps.query.as_of == Moment::Now && steps.writes.is_none())?;
+        let mut again = Answer::of_compound((*steps.query).clone(), steps.compound.clone(), self.budget);
+        again.steps.as_mut()?.carried = steps.carried.with(scan, again.query.as_mut()?, spent_bytes)?;
+        again.explanation = self.explanation.as_ref().map(|_| Explanation::new(&again.plan, &steps.compound.catalogue));
+        Some(Answer { fruitless_bytes: spent_bytes, ..again })
     }
 
     fn next_plan(

@@ -4,6 +4,7 @@ import { type Phone, sql } from "troth";
 import { asText, command } from "./clients.js";
 import { until } from "./cluster.js";
 import { everyServerHasTheErasures } from "./erasure.js";
+import { noLiarChangesAPercentile } from "./percentiles.js";
 import type { Invariant, Scenario } from "./scenario.js";
 import { CHANGED_LINES, LINES, wordsOf } from "./traffic.js";
 import { everyServerHasTheTotals } from "./views.js";
@@ -11,6 +12,7 @@ import { everyServerHasTheTotals } from "./views.js";
 export const AFTER_EACH_EVENT: Invariant[] = [
   everyServerHasTheRows,
   everyServerHasTheTotals,
+  noLiarChangesAPercentile,
   everyServerHasTheErasures,
   serversAgreeOnTheChain,
   anAnswerCanBeSaved,

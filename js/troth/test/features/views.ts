@@ -13,6 +13,8 @@ export const VIEWS_OF_LINES = `
 
 const GREATEST = "SELECT words, sum(n) FROM lines WHERE words IS NOT NULL GROUP BY words ORDER BY 2 DESC LIMIT 5";
 const DISTINCT = "SELECT count(DISTINCT n), count(*) AS lines FROM lines";
+/** Its second step needs the view, so the answer begins again. */
+const LATER_STEP = `SELECT (SELECT max(n) FROM lines), sum FROM (${GREATEST}) greatest`;
 
 /** The answers are the same before the views exist, while they are built and afterwards. */
 export async function everyServerHasTheTotals(scenario: Scenario) {
@@ -27,6 +29,11 @@ export async function everyServerHasTheTotals(scenario: Scenario) {
     totals.sort((a, b) => b.n - a.n || (a.words < b.words ? -1 : 1));
     const expected = totals.slice(0, 5).map(({ words, n }) => [words, `${n}`]);
     comparison.compare(`the greatest lines of ${server}`, asText(greatest.rows), expected);
+
+    const later = await phone.query(sql.raw(LATER_STEP));
+    const most = (await traffic.changedAt(later.warrant.asOf)).map(([, n]) => Number(n)).sort((a, b) => b - a);
+    const pairs = expected.map((_, place) => [`${most[0] ?? 0}`, `${most[place] ?? 0}`]);
+    comparison.compare(`a later step of ${server}`, asText(later.rows), pairs);
 
     const distinct = await phone.query(sql.raw(DISTINCT));
     const values = new Set((await traffic.changedAt(distinct.warrant.asOf)).map(([, n]) => n));

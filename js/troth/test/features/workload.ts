@@ -67,12 +67,22 @@ export class Workload extends Random {
       `SELECT ${column}, count(*) FROM ${table} GROUP BY 1`,
       `SELECT ${column}, sum(id) FROM ${table} WHERE ${column} IS NOT NULL GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2`,
       this.#queryIgnoringCase(),
+      `SELECT ${this.#percentile(table)}, ${this.#percentile(table)} AS other FROM ${table}`,
+      `SELECT ${column}, count(*), ${this.#percentile(table)} FROM ${table} GROUP BY 1`,
       `SELECT id, ${column}::text FROM ${table} ORDER BY 2, 1 LIMIT 4`,
       `SELECT * FROM ${table} a NATURAL JOIN ${other} b`,
       `SELECT a.id, ${column} FROM ${table} a JOIN ${other} b ON a.id = b.id`,
       `SELECT id FROM ${table} a WHERE EXISTS (SELECT 1 FROM ${other} WHERE ${this.#condition(table)})`,
       `SELECT id, (SELECT id FROM gifts WHERE gifts.fund = a.id ORDER BY id LIMIT 1) AS first FROM ${table} a`,
     ]);
+  }
+
+  /** Its fractions give floats that both databases write alike. */
+  #percentile(table: string): string {
+    const numbers = (this.tables.get(table) ?? []).filter((column) => TYPES[column] === "BIGINT");
+    const call = `percentile_${this.pick(["cont", "disc"])}(${this.pick([0, 0.25, 0.5, 0.5, 0.75, 1])})`;
+    const filter = this.pick(["", "", ` FILTER (WHERE ${this.#condition(table)})`]);
+    return `${call} WITHIN GROUP (ORDER BY ${this.pick(["id", ...numbers, ...numbers])} ${this.pick(["", "DESC"])})${filter}`;
   }
 
   #queryIgnoringCase(): string {
