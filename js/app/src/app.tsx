@@ -15,7 +15,7 @@ import { Charities, Charity, Funds } from "./views/browse";
 import { FundView } from "./views/fund";
 import { Gifts } from "./views/gifts";
 import { EntryHistory, FundHistory } from "./views/history";
-import { LazyStaffView } from "./views/lazy-staff";
+import { LazyStaffView, LazySummary } from "./views/lazy";
 import { Invited, NetworkView, Welcome } from "./views/network";
 import { trouble } from "./words";
 
@@ -86,6 +86,8 @@ function pick({ path, query }: Route) {
   if (id !== undefined) {
     if (name === "charity") return <Charity charity={id} />;
     if (name === "fund") return <FundView id={id} />;
+    if (name === "fund-summary") return <LazySummary of="fund" id={id} />;
+    if (name === "charity-summary") return <LazySummary of="charity" id={id} />;
     if (name === "fund-history") return <FundHistory id={id} />;
     if (name === "entry") return <EntryHistory id={id} />;
   }

@@ -8,7 +8,7 @@ import { allowOwnWorkers } from "./own-workers";
 import { route } from "./route";
 import { startSending } from "./staff/outbox";
 import { invitationIn, refresh, start, trusted } from "./trust";
-import { loadStaffView } from "./views/lazy-staff";
+import { loadStaffView } from "./views/lazy";
 
 const root = document.getElementById("app") as HTMLElement;
 const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));

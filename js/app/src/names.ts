@@ -47,6 +47,16 @@ export async function charityNames(ask: Ask, ids: bigint[]): Promise<Map<bigint,
   return new Map(rows.map(({ id, name }) => [id, name]));
 }
 
+/** The present names of some of one charity's payees. */
+export async function payeeNames(ask: Ask, charity: bigint, ids: bigint[]): Promise<Map<bigint, string>> {
+  const rows = await ifThereIs("payees", (table) =>
+    inBatches(ids, (list) =>
+      ask<Name>((asOf) => sql`SELECT id, name FROM ${table} ${asOf} WHERE charity = ${charity} AND id IN (${list})`),
+    ),
+  );
+  return new Map(rows.map(({ id, name }) => [id, name]));
+}
+
 export async function withCharityNames(ask: Ask, funds: Fund[]): Promise<Fund[]> {
   const owners = funds.map(({ charity }) => charity);
   const names = await charityNames(ask, owners);

@@ -87,6 +87,9 @@ export function Charity({ charity }: { charity: bigint }) {
   return (
     <Page title={charityLabel(charity, name)} about={about} back={["#/charities", "Charities"]} share={useCell(route)}>
       <FundList {...list} whenEmpty="No fund belongs to a charity with this number." />
+      <a class="onward" href={`#/charity-summary/${charity}`}>
+        Typical gift and greatest payees
+      </a>
     </Page>
   );
 }

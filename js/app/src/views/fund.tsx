@@ -74,6 +74,9 @@ export function FundView({ id }: { id: bigint }) {
                 ))}
             </dl>
             <Chart booked={totals} reversed={reversed} now={monthOf(time)} view={here} onSearch={searchAll} />
+            <a class="onward" href={`#/fund-summary/${id}`}>
+              Typical gift and greatest payees
+            </a>
             <FollowButton fund={id} height={warrant.asOf} />
             {!isStatementFirst && element}
           </>
