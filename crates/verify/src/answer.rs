@@ -190,7 +190,7 @@ impl Answer {
     /// since all later replies show the same height. Each also says which columns can have been erased.
     pub fn follow_labels(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
         self.query.iter().try_for_each(|asked| self.erasures.follow(&self.plan, asked, catalogue))?;
-        if self.as_of().is_some() {
+        if self.as_of().is_some() || self.steps.as_mut().is_some_and(|steps| steps.carried.meets_another(catalogue)) {
             return Ok(());
         } else if self.whole_plan().lacks_labels_of(catalogue) {
             return Err(AnswerError::LabelAdded);

@@ -2,7 +2,7 @@
 
 use super::{begin, commit};
 use troth_database::Budget;
-use troth_model::{Datum, Moment, Query};
+use troth_model::{Datum, Moment, Query, Wanted};
 use troth_testkit::TestChain;
 use troth_verify::{Answer, Handover};
 
@@ -85,6 +85,18 @@ fn later_steps_are_proven_under_the_first_header() {
         assert!(queries.len() <= replies_max && bytes < bytes_max, "{} replies of {bytes} bytes: {sql}", queries.len());
         assert!(!rows.is_empty() && rows == truth(&mut chain, &sql, &answer), "{sql}");
     }
+}
+
+#[test]
+fn the_greatest_and_the_least_groups_are_two_steps() {
+    let mut chain = database();
+    let end = |order| format!("(SELECT party, sum(amount) FROM t GROUP BY 1 ORDER BY 2 {order} LIMIT 1)");
+    let sql = format!("SELECT 0, count(*) FROM funds UNION ALL {} UNION ALL {}", end("DESC"), end("ASC"));
+    let mut answer = begin(&chain, &sql);
+    let (rows, queries, _) = under_writes(&mut chain, &mut answer);
+    let carried = &queries.last().unwrap().scans[1..];
+    assert!(carried.len() == 2 && carried.iter().all(|scan| scan.totals.as_ref().unwrap().wanted != Wanted::All));
+    assert_eq!(rows, truth(&mut chain, &sql, &answer));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::sync::LazyLock;
 use troth_database::Budget;
-use troth_model::{Cursor, Datum, Ending, Order, Query, Value, Wanted};
+use troth_model::{Cursor, Datum, Ending, Order, Percentile, Query, Value, Wanted};
 use troth_sql::{Command, Dialect};
 use troth_testkit::{
     TestChain,
@@ -126,7 +126,7 @@ fn honest_proofs_give_the_percentiles_of_every_row_however_they_are_cut() {
 #[test]
 fn no_sealed_subtree_changes_a_percentile() {
     let (random, mut verdicts) = (&mut StdRng::seed_from_u64(3), [0; 2]);
-    for _ in 0..300 {
+    for _ in 0..600 {
         let sql = random_query(random);
         let truth = from_every_row(&sql);
         for is_opened in [false, false, true, true] {
@@ -151,7 +151,7 @@ fn no_sealed_subtree_changes_a_percentile() {
             }
         }
     }
-    assert!(verdicts.iter().all(|&count| count > 30), "accepted and unsettled: {verdicts:?}");
+    assert!(verdicts.iter().all(|&count| count > 50), "accepted and unsettled: {verdicts:?}");
 }
 
 #[test]
@@ -169,4 +169,17 @@ fn a_page_must_show_every_value() {
     resumed.scans[0].resume(at(-1));
     assert!(matches!(verdict(&query, &cut), Err(Rejection::Incomplete { .. })));
     assert!(matches!(verdict(&resumed, &honest), Err(Rejection::Incomplete { .. })));
+}
+
+#[test]
+fn a_fraction_that_no_planner_sends_still_gets_a_true_proof() {
+    let sql = "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) FROM t";
+    let mut query = CHAIN.answer(sql, AnswerBudget::default()).next_query().unwrap().clone();
+    for fraction in [f64::NAN, f64::INFINITY, f64::NEG_INFINITY, -0.5, 1.5, f64::MAX].map(f64::to_bits) {
+        for count in [0, 4, Percentile::PER_SCAN_MAX + 1] {
+            let odd = |n| Percentile { fraction, is_continuous: n % 2 == 0, descending: n % 4 < 2 };
+            query.scans[0].totals.as_mut().unwrap().wanted = Wanted::Percentiles((0..count).map(odd).collect());
+            CHAIN.ask(&query);
+        }
+    }
 }

@@ -2,11 +2,12 @@
 
 use crate::{job_recovery::damage_and_repair, jobs::JOBS, *};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use troth_client::Session;
+use troth_client::{PagedQuery, Session};
 use troth_database::Database;
 use troth_model::{
     Change, Condition, Ending, Governance, Measure, Range, Reads, SchemaEdit, Statement, TableId, Value,
 };
+use troth_sql::Command;
 use troth_testkit::forgery::Insider;
 use troth_trie::{MemoryBudget, Store};
 use troth_verify::{AnswerBudget, AnswerError};
@@ -369,5 +370,27 @@ fn cascades_and_upserts_keep_a_view_exact() {
         Insider::new(&network.chain);
         let rows = network.chain.select("SELECT * FROM held ORDER BY 1").rows.concat();
         assert_eq!(Vec::from_iter(rows.iter().map(ToString::to_string)).join(" "), totals, "{write}");
+    }
+}
+
+/// A query that begins again must not show a height at which `*` has other columns, or fail for a new label.
+#[test]
+fn a_query_returns_to_its_height_if_it_begins_again_under_another_catalogue() {
+    for change in ["ALTER TABLE funds ADD COLUMN place TEXT", "ALTER TYPE flow ADD VALUE 'refund'"] {
+        for more in ["1", "now() > '2000-01-01'", "(SELECT kind::text FROM gifts WHERE id = 1)"] {
+            let sql = format!("SELECT *, {more} FROM (SELECT * FROM funds LIMIT 1) f CROSS JOIN ({GREATEST}) g");
+            let mut network = network(PAYEES, 400);
+            assert_eq!(network.run(1, "INSERT INTO funds VALUES (1, 'old')"), COMMITTED);
+            let Ok(Command::Select(plan)) = troth_sql::parse(&sql, &[], network.chain.catalogue()) else { panic!() };
+            let (mut reading, before) = (PagedQuery::new(plan), network.chain.header().height);
+            let expected = network.chain.select(&sql).rows;
+            while reading.next_query(0).unwrap().scans.len() == 1 {
+                assert!(network.chain.answer_once(&mut reading).unwrap().is_empty());
+            }
+            network.pass(change);
+            assert_eq!(network.run(1, "UPDATE funds SET name = 'new'"), COMMITTED);
+            let rows = network.chain.complete(&mut reading).unwrap();
+            assert_eq!((rows, reading.finish().as_of), (expected, before), "{sql} across {change}");
+        }
     }
 }

@@ -124,6 +124,11 @@ impl Answer {
         header: (Height, Timestamp),
     ) -> Result<(), AnswerError> {
         let Some(steps) = &mut self.steps else { return Ok(()) };
+        if let Some(height) = steps.carried.height_to_return_to() {
+            let spent_bytes = self.fruitless_bytes + budget::charge(&pieces);
+            self.return_to(height, spent_bytes);
+            return self.budget.allow_proof(spent_bytes);
+        }
         steps.carried.take_pieces(&asked.scans[0], &mut pieces, &steps.compound.catalogue);
         // An index has had its chance, and needs several pages.
         let is_costly = pieces[0].end.is_some() && self.as_of != Some(header.0) && self.waiting.is_empty();
@@ -168,10 +173,22 @@ impl Answer {
     /// A scan that a view can stand for gives only totals, so no row has been handed over before it is complete.
     fn begun_again(&self, scan: &Scan, spent_bytes: u64) -> Option<Answer> {
         let steps = self.steps.as_ref().filter(|steps| steps.query.as_of == Moment::Now && steps.writes.is_none())?;
-        let mut again = Answer::of_compound((*steps.query).clone(), steps.compound.clone(), self.budget);
-        again.steps.as_mut()?.carried = steps.carried.with(scan, again.query.as_mut()?, spent_bytes)?;
-        again.explanation = self.explanation.as_ref().map(|_| Explanation::new(&again.plan, &steps.compound.catalogue));
-        Some(Answer { fruitless_bytes: spent_bytes, ..again })
+        let mut again = self.afresh(steps, spent_bytes);
+        again.steps.as_mut()?.carried = steps.carried.with(scan, again.query.as_mut()?, steps.as_of?, spent_bytes)?;
+        Some(again)
+    }
+
+    /// Reads the whole query at a `height` that it has left.
+    fn return_to(&mut self, height: Height, spent_bytes: u64) {
+        let Some(steps) = &self.steps else { return };
+        *self = self.afresh(steps, spent_bytes).pinned_at(height);
+        self.steps.iter_mut().for_each(|steps| steps.as_of = Some(height));
+    }
+
+    fn afresh(&self, steps: &Steps, spent_bytes: u64) -> Answer {
+        let again = Answer::of_compound((*steps.query).clone(), steps.compound.clone(), self.budget);
+        let explanation = self.explanation.as_ref().map(|_| Explanation::new(&again.plan, &steps.compound.catalogue));
+        Answer { explanation, fruitless_bytes: spent_bytes, ..again }
     }
 
     fn next_plan(

@@ -6,10 +6,12 @@
 //! step again, the piece is at hand. If the new height has changed the step's scan, the answer begins once more.
 //!
 //! Only an answer about the present can do this, and only until it has a row. A transaction must keep to its height.
+//! And the statement may mean something else under another catalogue. If the new beginning meets one, the answer returns to
+//! the height that it has left, and reads every step there.
 
 use std::sync::Arc;
 
-use troth_model::{Catalogue, Condition, Query, Requirement, Scan, Wanted};
+use troth_model::{Catalogue, Condition, Hash, Height, Query, Requirement, Rows, Scan, Wanted};
 
 use crate::Piece;
 
@@ -27,11 +29,31 @@ pub struct Carried {
     beginnings: usize,
     /// How many bytes of proof had been spent when the answer last began.
     bytes_before: u64,
+    /// The hash of the very first reply's catalogue, which gives the statement its meaning.
+    catalogue: Option<Hash>,
+    /// The height of the beginning before this one.
+    height_left: Option<Height>,
+    has_met_another_catalogue: bool,
     /// Whether the answer may not choose another height.
     pub is_pinned: bool,
 }
 
 impl Carried {
+    /// Takes the catalogue of a beginning's first reply, and says whether an earlier beginning had another.
+    #[inline(never)]
+    pub fn meets_another(&mut self, catalogue: &Catalogue) -> bool {
+        if self.height_left.is_none() {
+            self.catalogue = Some(catalogue.hash());
+        }
+        self.has_met_another_catalogue = self.catalogue != Some(catalogue.hash());
+        self.has_met_another_catalogue
+    }
+
+    /// It is `None` unless this beginning has met another catalogue.
+    pub fn height_to_return_to(&self) -> Option<Height> {
+        self.height_left.filter(|_| self.has_met_another_catalogue)
+    }
+
     /// Takes the pieces of the carried scans off the end of the first reply.
     /// It also keeps the piece of the query's `own` first scan if a view can serve that, since a later step may be the same.
     pub fn take_pieces(&mut self, own: &Scan, pieces: &mut Vec<Piece>, catalogue: &Catalogue) {
@@ -72,10 +94,11 @@ impl Carried {
 
     /// Returns what a new beginning carries, which includes `scan`, and adds that to its `first` query.
     /// It is `None` if that query has no room.
-    pub fn with(&self, scan: &Scan, first: &mut Query, spent_bytes: u64) -> Option<Self> {
+    pub fn with(&self, scan: &Scan, first: &mut Query, height_left: Height, spent_bytes: u64) -> Option<Self> {
         let (whole, mut scans) = (with_all_groups(scan), self.scans.clone());
         // A bound in HAVING that comes from an earlier step can differ at every height.
-        let is_unsteady = scans.extract_if(.., |own| with_all_groups(own) == whole).count() > 0;
+        let is_same_step = |own: &mut Scan| with_all_groups(own) == whole && first_groups(own) == first_groups(scan);
+        let is_unsteady = scans.extract_if(.., is_same_step).count() > 0;
         scans.push(if is_unsteady { whole } else { scan.clone() });
         while first.scans.len() + scans.len() > Query::SCANS_MAX
             || !troth_sql::scans_fit_in_request(first.scans.iter().chain(&scans))
@@ -84,7 +107,8 @@ impl Carried {
             scans.last()?;
         }
         first.scans.extend_from_slice(&scans);
-        Some(Self { scans, beginnings: self.beginnings + 1, bytes_before: spent_bytes, ..Self::default() })
+        let (beginnings, catalogue, height_left) = (self.beginnings + 1, self.catalogue, Some(height_left));
+        Some(Self { scans, beginnings, bytes_before: spent_bytes, catalogue, height_left, ..Self::default() })
     }
 
     /// Roughly the memory of the pieces.
@@ -97,6 +121,11 @@ fn with_all_groups(scan: &Scan) -> Scan {
     let mut whole = scan.clone();
     whole.totals.iter_mut().for_each(|totals| totals.wanted = Wanted::All);
     whole
+}
+
+/// The order and the limit of the groups that it wants.
+fn first_groups(scan: &Scan) -> Option<&Rows> {
+    if let Wanted::Some { first, .. } = &scan.totals.as_ref()?.wanted { Some(first) } else { None }
 }
 
 /// Whether some view can stand for `scan` under its own header.
