@@ -10,6 +10,7 @@ use troth_testkit::{
     TestChain,
     forgery::{Forgery, Insider, Node},
 };
+use troth_trie::ReadBudget;
 use troth_verify::{Answer, AnswerBudget, Rejection};
 
 const SCHEMA: &str =
@@ -182,4 +183,23 @@ fn a_fraction_that_no_planner_sends_still_gets_a_true_proof() {
             CHAIN.ask(&query);
         }
     }
+}
+
+#[test]
+fn the_search_soon_gives_up_indexes_that_do_not_sort_the_values() {
+    let schema = "CREATE TABLE t (id BIGINT, a BIGINT NOT NULL, v BIGINT NOT NULL, PRIMARY KEY (id) INCLUDE (v));
+        CREATE INDEX ON t (a) INCLUDE (v)";
+    let chain = TestChain::with_rows(schema, |genesis| {
+        let t = genesis.catalogue().find("t").unwrap().0;
+        (0..30_000).try_for_each(|id| genesis.insert(t, [id, id * 7919 % 30_011, id * id % 10_007].map(Value::Int)))
+    });
+    let mut chain = chain.unwrap();
+    chain.budget.nodes = 5000;
+    let pages = |sql: &str| {
+        let query = chain.answer(sql, AnswerBudget::default()).next_query().unwrap().clone();
+        ReadBudget { pages: usize::MAX, may_wait: true }.run(|| chain.reply(&query).unwrap()).1.pages
+    };
+    let counting = pages("SELECT v, count(*) FROM t GROUP BY 1");
+    let searching = pages("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM t");
+    assert!(searching < 3 * counting, "{searching} pages against {counting}");
 }

@@ -29,6 +29,9 @@ const ROUNDS: [(usize, usize); 3] = [(4, 1024), (3, 8192), (2, usize::MAX)];
 const SEARCH_FACTOR: usize = 4;
 /// And it may look at a span so many times, since each rank and each round goes over the spans again.
 const LOOKS_FACTOR: usize = 32;
+/// It gives up if most values are still undecided once it has one span for so many nodes that it may meet. The index then
+/// hardly sorts the values, and a proof would have to open each of those spans much further.
+const NODES_PER_UNDECIDED_SPAN: usize = 32;
 
 impl Piece<'_> {
     /// Writes the whole piece by spans. It writes nothing, and returns false, if the scan wants no percentiles or no index suits.
@@ -199,6 +202,7 @@ impl<'t> Search<'t> {
 
     /// Finds the value at `rank`. Each round drops the subtrees that lie outside its bounds, and halves the largest of the rest.
     fn value_at(&mut self, mut spans: Spans, mut rank: u64) -> Result<i64, Stop> {
+        let count = spans.iter().map(|(_, span)| span.count).sum::<u64>();
         loop {
             self.look_at(&spans)?;
             let bounds = Span::bounds_at(&mut Vec::from_iter(spans.iter().map(|(_, span)| *span)), rank);
@@ -209,6 +213,10 @@ impl<'t> Search<'t> {
             rank -= spans.iter().filter(|(_, span)| span.greatest < least).map(|(_, span)| span.count).sum::<u64>();
             spans.retain(|(_, span)| span.greatest >= least && span.least <= greatest);
             let weight = |span: &Span| if span.least < span.greatest { span.count } else { 0 };
+            let undecided = spans.iter().map(|(_, span)| weight(span)).sum::<u64>();
+            if spans.len() > self.met_max / NODES_PER_UNDECIDED_SPAN && undecided > count / 2 {
+                return Err(Stop::OverBudget);
+            }
             let largest = spans.iter().map(|(_, span)| weight(span)).max().unwrap_or(0);
             for (place, _) in Vec::from_iter(spans.extract_if(.., |(_, span)| 2 * weight(span) > largest)) {
                 spans.extend(self.halves(place)?);
