@@ -66,3 +66,17 @@ So the six add 12 to 30%, and the earlier 45% came from a crowded machine. The s
 With the default views, 123 of the 151 audit questions are within their result and 50 KB at 80M rows, against 107 without. The commonest miss is a fund's or a charity's groups by party or country, which the optional views are made for.
 
 In the same load, `page`, `free` and `whole` took 99, 110 and 103% of their limits. We did not change that. A random id makes each row and each seal longer, so a cure would code rows against their neighbours, which needs a new format of reply.
+
+## An independent review
+
+Three things broke, and each now has a test that fails without its fix.
+
+- **A new beginning kept the old plan under a new catalogue.** A query could thus show a height at which `*` has another column, and the author of a saved answer could have paired an old catalogue with new rows.
+  The answer now returns to the height that it left. We did not plan it again, since its columns may have been announced, and its first replies kept as evidence.
+- **The search was dear where it was hopeless.** At 500,000 rows in four indexes that do not sort the values, one reply took 2.1 s of CPU in a test build, against 0.05 s for a page of counts.
+  The search now gives up while most values are still undecided, and that reply takes 0.12 s. These are single runs on a busy machine. The bounds for the worst case are as before, and we did not measure the sizes at 80M rows again.
+- **The greatest and the least groups counted as one unsteady step,** so the answer asked for all groups.
+
+The rest held. On four validators, of which one was killed or paused every few seconds, four writers ran beside six readers and a liar, with proposals and erasures between them.
+Every answer equalled PostgreSQL's at its own height, and each saved answer was verified to the same rows. The queries had percentiles of every type, `FILTER`, groups, subqueries, `AS OF`, later steps, and popular scans that use memos.
+Transactions with pending writes agreed too. A reading of the memos found no fault: their key has the catalogue, the scan and the subtree's seal, and an erasure changes that seal.
