@@ -29,6 +29,8 @@ pub(crate) struct CacheSelector {
 #[derive(Clone, Copy, Debug, Default)]
 struct Standing {
     avoided_until: Duration,
+    /// Until then it is not asked even if the servers have no room.
+    distrusted_until: Duration,
     /// The least that an answer has taken, so that no cache can teach the client to wait by slowing down.
     pace: Option<Duration>,
 }
@@ -44,11 +46,14 @@ impl CacheSelector {
         Self { standings: vec![Standing::default(); caches], first: usize::from(seed as u16) }
     }
 
-    /// The caches that are not avoided, in the order in which to ask them.
-    pub fn usable(&self, now: Duration) -> impl Iterator<Item = usize> {
+    /// The caches that are not avoided, in the order in which to ask them. As a last resort, only liars are.
+    pub fn usable(&self, is_last_resort: bool, now: Duration) -> impl Iterator<Item = usize> {
         let count = self.standings.len();
         let in_order = (0..count).map(move |step| (self.first + step) % count);
-        in_order.filter(move |&cache| self.standings[cache].avoided_until <= now)
+        in_order.filter(move |&cache| {
+            let Standing { avoided_until, distrusted_until, .. } = self.standings[cache];
+            distrusted_until <= now && (is_last_resort || avoided_until <= now)
+        })
     }
 
     pub fn patience(&self, cache: usize, least: Duration) -> Duration {
@@ -56,11 +61,17 @@ impl CacheSelector {
     }
 
     pub fn answered(&mut self, cache: usize, took: Duration) {
-        let pace = &mut self.standings[cache].pace;
+        let Standing { avoided_until, pace, .. } = &mut self.standings[cache];
+        *avoided_until = Duration::ZERO;
         *pace = Some(pace.map_or(took, |pace| pace.min(took)));
     }
 
     pub fn failed(&mut self, cache: usize, fault: &Fault, now: Duration) {
-        self.standings[cache].avoided_until = now + if fault.is_lie() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE };
+        let standing = &mut self.standings[cache];
+        if fault.is_lie() {
+            standing.distrusted_until = now + AVOID_AFTER_LIE;
+        }
+        standing.avoided_until = now + AVOID_AFTER_FAILURE;
+        self.first = cache + 1;
     }
 }

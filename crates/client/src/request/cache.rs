@@ -3,6 +3,10 @@
 //! A cache can only withhold an answer. If it fails, the next cache or the servers are asked at once. If it is late, the servers
 //! are asked as well. Caches are numbered after the servers, and have no part in the [selector](crate::selector).
 //!
+//! The servers cannot carry an appeal. So a query that they leave unanswered *returns* to the caches, even to one that has just
+//! failed, and the crowd leaves the servers as soon as a cache is back. It returns ever more rarely, since a cache may have failed
+//! for its load.
+//!
 //! Whoever runs a cache sees its queries, and anyone can tell by the time of a reply whether another client has just asked the
 //! same. So a query takes the detour only if all the columns that it compares are listed as public, or its caller says so.
 
@@ -20,11 +24,15 @@ const REPLY_BYTES_MAX: usize = 128 << 10;
 const TRIES_MAX: u32 = 3;
 /// The servers are left all but this fraction of the timeout.
 const TIMEOUT_DIVISOR: u32 = 4;
+/// The least time between a call to a cache and a return to one. Otherwise it is as long as the query has waited.
+const RETURN_PAUSE_MIN: Duration = Duration::from_secs(1);
 
 /// One request's dealings with the caches.
 #[derive(Debug, Default)]
 pub(super) struct Detour {
     tries_left: u32,
+    /// When it may next return to the caches, if they may answer it at all.
+    return_at: Option<Duration>,
     is_any_query_public: bool,
     /// Whether a sound reply has failed only for the floor, which the next GET must therefore name.
     is_retry: bool,
@@ -50,6 +58,7 @@ impl<Q: Question> RequestTask<Q> {
         let is_wanted = cache_use == CacheUse::Always || cache_use == CacheUse::Public && limits.learns_addresses;
         if is_wanted && !client.signature_cache.caches.is_empty() && !limits.strict && !limits.undated {
             self.detour.tries_left = TRIES_MAX;
+            self.detour.return_at = Some(self.began + RETURN_PAUSE_MIN);
             self.detour.is_any_query_public = cache_use == CacheUse::Always;
         }
         self
@@ -66,24 +75,37 @@ impl<Q: Question> RequestTask<Q> {
             }
             event = Event::Wake;
         }
-        let call = self.call_cache(client, now);
+        let ends = self.began + (self.deadline() - self.began) / TIMEOUT_DIVISOR;
+        let has_try = self.detour.tries_left > 0 && now.steady < ends;
+        let call = if has_try { self.call_cache(client, ends, now) } else { None };
         if let Some(Called { late_at, .. }) = self.detour.called.as_ref().filter(|called| now.steady < called.late_at) {
             return Step::Wait { call, until: *late_at };
         }
         self.detour.tries_left = 0;
         let mut step = self.advance(client, now, event);
-        if let Step::Done(Ok(accepted)) = &mut step {
-            if let Some(Called { cache, .. }) = self.detour.called.take() {
-                self.detour.fail(client, now, cache, Fault::Silent);
+        match &mut step {
+            Step::Done(Ok(accepted)) => {
+                if let Some(Called { cache, .. }) = self.detour.called.take() {
+                    self.detour.fail(client, now, cache, Fault::Silent);
+                }
+                accepted.warrant.failures.append(&mut self.detour.failures);
             }
-            accepted.warrant.failures.append(&mut self.detour.failures);
+            Step::Wait { call: call @ None, until } if !self.schedule.is_arriving => {
+                match self.detour.return_at {
+                    Some(at) if now.steady < at => *until = at.min(*until),
+                    // It is late from the start, so that the servers' calls go on.
+                    Some(_) => *call = self.call_cache(client, now.steady, now),
+                    None => {}
+                }
+            }
+            _ => {}
         }
         step
     }
 
-    fn call_cache(&mut self, client: &mut Client, now: Now) -> Option<Call> {
-        let ends = self.began + (self.deadline() - self.began) / TIMEOUT_DIVISOR;
-        if self.detour.tries_left == 0 || self.detour.called.is_some() || now.steady >= ends {
+    /// The call is late by `ends` at the latest.
+    fn call_cache(&mut self, client: &mut Client, ends: Duration, now: Now) -> Option<Call> {
+        if self.detour.called.is_some() {
             return None;
         }
         let is_stopped = client.memory.fork.is_some() || client.restart().is_some();
@@ -91,14 +113,16 @@ impl<Q: Question> RequestTask<Q> {
             return None;
         }
         let query = self.question.query();
-        let cache = client.caches.usable(now.steady).find(|&cache| {
+        let cache = client.caches.usable(self.detour.tries_left == 0, now.steady).find(|&cache| {
             self.detour.is_any_query_public
                 || client.signature_cache.caches[cache].may_see(&query, &client.memory.catalogue)
         })?;
         let CacheRequest { shared, beside, terms } = client.cache_request(&self.question, self.detour.is_retry, now)?;
         let patience = client.caches.patience(cache, client.limits.patience);
         let late_at = ends.min(now.steady + patience + terms.terms.detour());
-        self.detour.tries_left -= 1;
+        let pause = client.selector.jitter(RETURN_PAUSE_MIN.max(now.steady - self.began));
+        self.detour.return_at = Some(now.steady + pause);
+        self.detour.tries_left = self.detour.tries_left.saturating_sub(1);
         self.detour.called = Some(Called { cache, terms, late_at });
 
         let url = client.signature_cache.caches[cache].url.trim_end_matches('/');
@@ -153,9 +177,12 @@ impl Detour {
         match fault {
             _ if fault.is_blameless() => self.is_retry = true,
             // The query is the cause, so no other cache would do better, and this one may serve the next query.
-            Fault::Endless | Fault::Refused { status: 400 | 413 | 414 | 422, .. } => self.tries_left = 0,
+            Fault::Endless | Fault::Refused { status: 400 | 413 | 414 | 422, .. } => {
+                (self.tries_left, self.return_at) = (0, None);
+            }
             _ => {
                 client.caches.failed(cache, &fault, now.steady);
+                self.failures.retain(|failure| failure.server != client.selector.servers() + cache);
                 self.failures.push(Failure { server: client.selector.servers() + cache, fault });
             }
         }

@@ -59,8 +59,17 @@ fn cache<'a>(kept: &'a TestChain, live: &'a TestChain) -> impl Fn(&Call, Timesta
 fn ask(
     light_client: &mut TestClient,
     query: Query,
-    mut caches: impl FnMut(&Call, Timestamp) -> Result<Vec<u8>, Fault>,
+    caches: impl FnMut(&Call, Timestamp) -> Result<Vec<u8>, Fault>,
     server: &TestChain,
+) -> (Ending, Vec<Call>) {
+    ask_with(light_client, query, caches, |call, time| serve(server, call, time))
+}
+
+fn ask_with(
+    light_client: &mut TestClient,
+    query: Query,
+    mut caches: impl FnMut(&Call, Timestamp) -> Result<Vec<u8>, Fault>,
+    server: impl Fn(&Call, Timestamp) -> Result<Vec<u8>, Fault>,
 ) -> (Ending, Vec<Call>) {
     let task = RequestTask::new(query, &light_client.client, light_client.now);
     let mut task = task.through_caches(CacheUse::Public, &light_client.client);
@@ -75,7 +84,7 @@ fn ask(
         let delivery = |body: Vec<u8>| Delivery { wire_bytes: body.len() as u64, body: body.into() };
         event = match call {
             Some(call) if call.server < CACHE => {
-                Event::Returned { server: 0, result: serve(server, &call, time).map(delivery) }
+                Event::Returned { server: 0, result: server(&call, time).map(delivery) }
             }
             Some(call) => {
                 let shared = caches(&call, time);
@@ -252,6 +261,45 @@ fn a_cache_that_is_down_or_silent_costs_one_short_wait_and_is_tried_again_later(
         light_client.wait(10 * SECOND);
         live.commit_at(light_client.time, &[]);
         assert_eq!(warrant(ask(&mut light_client, notes(&live), cache(&live, &live), &live)).server, CACHE);
+    }
+}
+
+fn overloaded(_: &Call, _: Timestamp) -> Result<Vec<u8>, Fault> {
+    Err(Fault::NotConnected("connection refused".into()))
+}
+
+/// AP1: such a query timed out, and its client then kept away from the cache for 10 s.
+#[test]
+fn a_crowd_that_the_servers_cannot_carry_returns_to_a_cache_that_is_back() {
+    let live = chain(5);
+    for down_ms in [100, 900, 1400] {
+        let mut light_client = new_client(5, 1, Limits::default());
+        light_client.wait(live.header().time.since(light_client.time));
+        let (began, down) = (light_client.time, Duration::from_millis(down_ms));
+        let recovering = |call: &Call, time: Timestamp| match time.since(began) < down {
+            true => Err(Fault::refusal(502, "bad gateway")),
+            false => {
+                let mut current = chain(5);
+                current.commit_at(began.after(down), &[]);
+                serve(&current, call, time)
+            }
+        };
+        let first = warrant(ask_with(&mut light_client, notes(&live), recovering, overloaded));
+        assert_eq!((first.server, first.age_proven), (CACHE, true));
+        assert!(light_client.time.since(began) < SECOND * 3 / 2 + down * 9 / 4, "it was down for {down:?}");
+
+        let unasked = |_: &Call, _| panic!("the next query went to a server");
+        assert_eq!(warrant(ask_with(&mut light_client, notes(&live), recovering, unasked)).server, CACHE);
+    }
+}
+
+#[test]
+fn a_query_returns_to_a_failing_cache_only_a_few_times_and_to_a_liar_never() {
+    let live = chain(5);
+    for (reply, gets) in [(Err(Fault::Dropped), 4..=7), (Ok(b"<html>".to_vec()), 1..=1)] {
+        let (ending, made) =
+            ask_with(&mut new_client(5, 1, Limits::default()), notes(&live), |_, _| reply.clone(), overloaded);
+        assert!(ending.is_err() && gets.contains(&made.len()), "{} calls after {reply:?}", made.len());
     }
 }
 
