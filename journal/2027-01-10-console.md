@@ -66,9 +66,24 @@ These are single runs in Chromium on a machine with a load of over 100, so they 
 | 1,000 open proposals of 1 KB each, with the page's start | 3.0 s | 1.2 MB |
 | The first 100 rows of the view `charity_days` | 7.7 s | 8.3 MB |
 
-The last is the cost of that query's plan, and its cause was not looked for. A list of proposals downloads each in full, so a page waits five times as long as a refresh took before it asks again.
+The review below found the cause of the last. A list of proposals downloads each in full, so a page waits five times as long as a refresh took before it asks again.
 
 ## What went wrong
 
 The app's function for times removed `.000` wherever it stood, so it wrote `05.000006` as `05006`. The console's test with a precise time in a primary key found that.
 Playwright could not drive Debian's Firefox, so Firefox was tried once with Puppeteer. It browsed, saved a proof, unlocked a key and approved.
+
+## An independent review
+
+These broke, in Chromium or in the commands, and are fixed:
+
+- **The words of a proposal could deceive the eye.** `'secret'` looked the same with a zero-width space or a Cyrillic letter in it, and `א - 100 > 5` was shown as `5 < 100 - א`.
+  Escaping a list of invisible characters would have left the other two, and escaping all would make other scripts unreadable. So such a line is given twice, the second time with codes.
+- **The right passphrase could fail.** An accent that was typed as a character of its own made another key, and so did the byte order mark of a passphrase file from Windows. The commands also refused a key file with that mark.
+- **`troth key encrypt` kept the old passphrase** if a file supplied it, and reported success. It now refuses.
+
+These held: newlines and overriding marks in names, links that hold a write, another network or SQL in a page's place, a query's tail behind many blanks, formulas in CSV,
+four billion iterations in a key file, the idle lock, and paths that lead out of the console's folder. Staff names, titles and cells can still hold look-alikes.
+
+`charity_days` is slow because one of its keys is the comparison `amount < 0`. `place_of` in `pushdown/wanted.rs` knows only columns and periods, so the `LIMIT` stays with the client and every group is proven.
+On 8,000 groups the first 100 took 116.6 KiB with such a key, and 2.7 KiB without. The cure must sort a band as its comparison sorts, and changes what the verifier accepts, so it is left as VL1.

@@ -1,7 +1,7 @@
 //! `troth key`.
 
 use crate::{files, show};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use std::{
     fs::File,
     io::{self, Write},
@@ -65,7 +65,12 @@ pub fn run(Args { action }: Args) -> Result<ExitCode> {
     let line = match action {
         Action::Show { file } => files::key(&file)?.public().to_string(),
         Action::Encrypt { file, new_file } => {
-            let key = files::key(&file)?;
+            let text = files::text(&file)?;
+            ensure!(
+                passphrase::is_typed() || !passphrase::is_encrypted(&text),
+                "the passphrase would stay the same; unset TROTH_PASSPHRASE_FILE and type both, or decrypt the key first"
+            );
+            let key = files::key_in(&file, text)?;
             save(&new_file, &key, true)?;
             show::note(&format!("Delete {} once you have tried the new file and have a copy of it.", file.display()));
             key.public().to_string()

@@ -19,7 +19,11 @@ pub fn network(path: &Path) -> Result<Network> {
 
 /// If the file is encrypted, this asks for its passphrase.
 pub fn key(path: &Path) -> Result<SecretKey> {
-    let text = text(path)?;
+    key_in(path, text(path)?)
+}
+
+/// The same, for a file whose `text` has been read.
+pub fn key_in(path: &Path, text: String) -> Result<SecretKey> {
     let plain = if passphrase::is_encrypted(&text) { passphrase::decrypt(path, &text)? } else { text };
     SecretKey::from_hex(&plain).with_context(|| format!("{} is not a key file", path.display()))
 }
@@ -28,7 +32,8 @@ pub fn text(path: &Path) -> Result<String> {
     let mut text = String::new();
     let bytes = open(path)?.take(BYTES_MAX + 1).read_to_string(&mut text).with_context(|| cannot_read(path))?;
     ensure!(bytes as u64 <= BYTES_MAX, "{} is over {} MiB; is it the right file?", path.display(), BYTES_MAX >> 20);
-    Ok(text)
+    // Editors on Windows put a byte order mark first.
+    Ok(text.strip_prefix('\u{feff}').unwrap_or(&text).into())
 }
 
 pub fn open(path: &Path) -> Result<File> {

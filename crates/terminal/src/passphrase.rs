@@ -17,6 +17,7 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use console::Term;
 use serde_json::{Value, json};
 use std::{env, fs::File, num::NonZeroU32, path::Path};
+use unicode_normalization::UnicodeNormalization;
 
 const VARIABLE: &str = "TROTH_PASSPHRASE_FILE";
 const CHARACTERS_MIN: usize = 12;
@@ -31,12 +32,17 @@ pub fn is_encrypted(text: &str) -> bool {
     text.trim_start().starts_with("eyJ")
 }
 
+/// Otherwise every passphrase is the one in the variable's file.
+pub fn is_typed() -> bool {
+    env::var_os(VARIABLE).is_none()
+}
+
 /// Asks for a new passphrase, twice.
 pub fn encrypt(plain: &str) -> Result<String> {
     let passphrase = ask("New passphrase: ")?;
     let length = passphrase.chars().count();
     ensure!(length >= CHARACTERS_MIN, "a passphrase needs at least {CHARACTERS_MIN} characters; try five random words");
-    if env::var_os(VARIABLE).is_none() {
+    if is_typed() {
         ensure!(ask("The same again: ")? == passphrase, "the two passphrases differ");
     }
     seal(plain, &passphrase, ITERATIONS).ok().context("cannot encrypt the key")
@@ -110,6 +116,8 @@ impl<'a> Sealed<'a> {
 
 fn wrapping_key(passphrase: &str, salt: &[u8], iterations: NonZeroU32) -> Result<AesKek, Unspecified> {
     let (salt, mut key) = ([ALGORITHM.as_bytes(), &[0], salt].concat(), [0; 32]);
+    // Systems differ in whether an accent is a character of its own.
+    let passphrase = String::from_iter(passphrase.nfc());
     pbkdf2::derive(PBKDF2_HMAC_SHA512, iterations, &salt, passphrase.as_bytes(), &mut key);
     AesKek::new(&AES_256, &key)
 }
@@ -124,6 +132,7 @@ fn only_the_whole_file_and_its_passphrase_give_the_key() {
     let file = seal("secret", "naïve 米", NonZeroU32::new(10).unwrap()).unwrap();
     assert!(is_encrypted(&file) && !is_encrypted(&"e".repeat(64)));
     assert_eq!(open(&file, "naïve 米").as_deref(), Some("secret"));
+    assert_eq!(open(&file, "nai\u{308}ve 米").as_deref(), Some("secret"));
     assert_eq!(open(&file, "naive 米"), None);
     for place in 0..file.trim().len() {
         let mut damaged = file.clone();

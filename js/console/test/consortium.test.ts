@@ -95,7 +95,7 @@ test("a charity is admitted, and its manager authorises a phone and then revokes
       for (const n of [1, 2]) {
         await follow(member, /^Member \d$/);
         await member.getByLabel("Open a key file").setInputFiles(n === 1 ? keyFile(1) : encrypted);
-        if (n === 2) await unlock(member, PASSPHRASE);
+        if (n === 2) await unlock(member, PASSPHRASE.normalize("NFD"));
         await expect(member.getByText(`This is the own key of member ${n}`)).toBeVisible();
         await follow(member, /Proposals\s*1\s*waiting for you/);
         await follow(member, "Waits for you");

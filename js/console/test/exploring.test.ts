@@ -94,6 +94,16 @@ test("a journalist browses tables and their history, and saves answers", async (
   await inspect(page, "network");
 });
 
+test("a proposal's words give away letters that cannot be told by sight", async ({ page }) => {
+  const checks = ["note <> 'a\u200bb'", "note <> 's\u0435cret'", "note <> 'secret'"];
+  const changes = checks.map((check, n) => `ALTER TABLE credits ADD CONSTRAINT c${n} CHECK (${check});`);
+  await runSql(dir, `PROPOSE 'Tidy' AS $$ ${changes.join("")} $$`, 3);
+  await page.goto(`${url}#/proposals`);
+  await follow(page, "Tidy");
+  await expect(page.locator(".changes li")).toHaveText([/'a\\u\{200b\}b'/, /'s\\u\{435\}cret'/, /^(?!.*codes)/s]);
+  await inspect(page, "special-letters");
+});
+
 test("a lying server is caught, and nothing of its reply is shown", async ({ page }) => {
   const file = JSON.parse(readFileSync(join(dir, "net/liars.json"), "utf8"));
   const lying = join(dir, "lying.json");

@@ -21,7 +21,20 @@ pub fn proposal(id: Hash, proposal: &Proposal, catalogue: &Catalogue, later: &[S
 }
 
 pub fn changes(changes: &[Change], catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
-    changes.iter().flat_map(|one| change(one, catalogue, later)).collect()
+    changes.iter().flat_map(|one| change(one, catalogue, later)).map(|text| spelt_out(&text)).collect()
+}
+
+/// A letter outside ASCII can look like another, be invisible, or turn the words round it, so that `א - 100 > 5` is shown
+/// as `5 < 100 - א`. Each line that has one is therefore given again with their codes.
+fn spelt_out(text: &str) -> String {
+    let code = |letter: char| if letter.is_ascii() { letter.into() } else { letter.escape_unicode().to_string() };
+    let with_codes = |line: &str| match line.is_ascii() {
+        true => line.to_owned(),
+        false => {
+            format!("{line}\nWith the codes of its special letters: {}", String::from_iter(line.chars().map(code)))
+        }
+    };
+    Vec::from_iter(text.split('\n').map(with_codes)).join("\n")
 }
 
 fn change(change: &Change, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {

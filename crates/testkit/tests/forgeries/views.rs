@@ -4,7 +4,7 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::sync::{Arc, LazyLock};
 use troth_model::{
-    Approval, Catalogue, Cursor, Datum, Ending, Moment, Order, Query, Quota, Requirement, Split, Value, row,
+    Approval, Catalogue, Cursor, Datum, Ending, Moment, Order, Query, Quota, Requirement, Split, Value, Wanted, row,
 };
 use troth_testkit::{
     TestChain,
@@ -313,6 +313,17 @@ fn a_view_serves_only_the_queries_that_it_can_stand_for() {
     ] {
         assert_eq!(views_that_serve(&sql), views, "{sql}");
     }
+}
+
+#[test]
+#[should_panic(expected = "VL1:")]
+fn a_limit_shortens_the_proof_of_a_view_that_groups_by_a_comparison() {
+    let is_narrowed = |view: &str| {
+        let query = query_of(&format!("SELECT * FROM {view} LIMIT 3"));
+        matches!(query.scans[0].totals.as_ref().unwrap().wanted, Wanted::Some { .. })
+    };
+    assert!(is_narrowed("days"));
+    assert!(is_narrowed("signs"), "VL1: every group is asked for");
 }
 
 #[test]

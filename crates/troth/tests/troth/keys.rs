@@ -66,4 +66,9 @@ fn an_encrypted_key_file_signs_only_with_its_passphrase() {
     let write = Site::sql_args(&["--key", "safe.key", "-c", &payment]);
     run("five other words here", &write).expect_complaint(&["not the passphrase of safe.key"]);
     run("five random words here", &write).expect("committed");
+
+    run("five random words here", &["key", "encrypt", "safe.key", "new.key"]).expect_complaint(&["stay the same"]);
+    site.write("windows.key", format!("\u{feff}{}\r\n", site.read("safe.key").trim()));
+    let shown = run("\u{feff}five random words here\r\n", &["key", "show", "windows.key"]);
+    assert_eq!(shown.stdout.trim(), site.key().public().to_string());
 }

@@ -11,6 +11,8 @@ const ITERATIONS_MAX = 10_000_000;
 const FILE_BYTES_MAX = 4096;
 
 const bytesOf = (text: string) => new TextEncoder().encode(text);
+/** Systems differ in whether an accent is a character of its own. */
+const secretOf = (passphrase: string) => bytesOf(passphrase.normalize("NFC"));
 
 export const isEncrypted = (text: string) => text.startsWith("eyJ");
 export const newPlainKey = () => hex(crypto.getRandomValues(new Uint8Array(32)));
@@ -25,12 +27,12 @@ export function encrypt(plain: string, passphrase: string): Promise<string> {
   return new CompactEncrypt(bytesOf(`${plain}\n`))
     .setProtectedHeader({ alg: ALGORITHM, enc: ENCRYPTION })
     .setKeyManagementParameters({ p2c: ITERATIONS })
-    .encrypt(bytesOf(passphrase));
+    .encrypt(secretOf(passphrase));
 }
 
 /** No script can read the secret out of what this returns. */
 export async function decrypt(text: string, passphrase: string): Promise<Key> {
-  const { plaintext } = await compactDecrypt(text, bytesOf(passphrase), {
+  const { plaintext } = await compactDecrypt(text, secretOf(passphrase), {
     keyManagementAlgorithms: [ALGORITHM],
     contentEncryptionAlgorithms: [ENCRYPTION],
     maxPBES2Count: ITERATIONS_MAX,
