@@ -359,7 +359,8 @@ impl<D: Platform> LightClientOn<D> {
         let is_awaited = &AtomicBool::new(false);
         let mut cross_check = None;
         let mut hint = if D::FETCHES_HINTS { self.seek_hint(task.expected(), began) } else { None };
-        let mut cross_check_at = Some(began + self.cross_check_delay(task.deadline().saturating_sub(began)));
+        let mut cross_check_at =
+            self.cross_check_delay(task.deadline().saturating_sub(began)).map(|delay| began + delay);
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
             task.hear(heard_now - mem::replace(&mut heard_before, heard_now));
@@ -413,7 +414,7 @@ impl<D: Platform> LightClientOn<D> {
             })
             .await;
             if matches!(event, Event::Returned { result: Ok(_), .. } | Event::FromCache(Ok(_)))
-                && !self.await_cross_check(cross_check.take(), is_awaited, began, deadline).await
+                && !self.await_cross_check(cross_check.take(), is_awaited, began, deadline, &called.servers).await
             {
                 event = Event::Wake;
             }

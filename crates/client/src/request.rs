@@ -14,7 +14,7 @@ pub(crate) mod cache;
 pub(crate) mod lag;
 mod route;
 mod schedule;
-mod slotted_retries;
+pub(crate) mod slotted_retries;
 
 use crate::{
     Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Stall, Warrant, WinningCall,

@@ -10,6 +10,7 @@ mod stored;
 use crate::{Fault, reaction::Cause};
 use budget::HedgeBudget;
 use std::time::Duration;
+use troth_model::Checked;
 
 const AVOID_AFTER_LIE: Duration = Duration::from_secs(600);
 const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(10);
@@ -29,6 +30,8 @@ const OPEN_FOR: Duration = Duration::from_secs(60);
 
 /// A publisher's hint counts for at most this long, however far off its file's date is.
 const HINT_LIFE_MAX: Duration = Duration::from_secs(300);
+/// Slowness passes sooner than a server comes back.
+const SLOWNESS_LIFE_MAX: Duration = Duration::from_secs(60);
 /// For each [`HintSource`]. A publisher has a new hint every second, but its file takes a connection.
 const HINT_FETCH_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 
@@ -58,6 +61,8 @@ pub(crate) struct ServerSelector {
     no_doubt_until: Duration,
     /// See [`Self::is_calm`].
     calm_until: Duration,
+    /// [`Checked::slow_ms`], and until when that counts.
+    slowness: (u16, Duration),
     /// For each [`HintSource`].
     no_hint_fetch_until: [Duration; 2],
     random: fastrand::Rng,
@@ -93,6 +98,7 @@ impl ServerSelector {
             has_doubt: false,
             no_doubt_until: Duration::ZERO,
             calm_until: Duration::ZERO,
+            slowness: (0, Duration::ZERO),
             no_hint_fetch_until: [Duration::ZERO; 2],
             random: fastrand::Rng::with_seed(seed),
         }
@@ -136,7 +142,7 @@ impl ServerSelector {
         self.favourite.is_some_and(|server| self.is_open(server, now + OPEN_FOR.saturating_sub(time)))
     }
 
-    /// Takes in [`troth_model::Checked::unresponsive`] for so much `time`, in place of any earlier hint.
+    /// Takes in [`Checked::unresponsive`] for so much `time`, in place of any earlier hint.
     pub fn hint(&mut self, unresponsive: Option<&[u16]>, time: Duration, now: Duration) {
         let unresponsive = unresponsive.filter(|servers| servers.len() <= self.faults);
         self.calm_until = unresponsive.map_or(Duration::ZERO, |_| now + time.min(HINT_LIFE_MAX));
@@ -144,6 +150,25 @@ impl ServerSelector {
             let is_named = unresponsive.is_some_and(|servers| servers.contains(&server));
             standing.hinted_until = if is_named { self.calm_until } else { Duration::ZERO };
         }
+    }
+
+    /// Takes in [`Checked::slow_ms`] for so much `time`, in place of any earlier one.
+    pub fn hint_slowness(&mut self, slow_ms: Option<u16>, time: Duration, now: Duration) {
+        self.slowness = (slow_ms.unwrap_or(0).min(Checked::OVERLOADED_MS), now + time.min(SLOWNESS_LIFE_MAX));
+    }
+
+    fn slow_ms(&self, now: Duration) -> u16 {
+        if now < self.slowness.1 { self.slowness.0 } else { 0 }
+    }
+
+    /// How long each call has to itself because a publisher finds all servers slow. It allows for the client's handshake, and
+    /// is never longer than a turn.
+    pub fn shared_delay(&self, now: Duration) -> Duration {
+        Duration::from_millis(u64::from(self.slow_ms(now)) * 3 / 2)
+    }
+
+    pub fn is_hinted_overloaded(&self, now: Duration) -> bool {
+        self.slow_ms(now) == Checked::OVERLOADED_MS
     }
 
     pub fn is_hinted(&self, server: usize, now: Duration) -> bool {
@@ -157,7 +182,7 @@ impl ServerSelector {
 
     /// Returns whether to fetch a hint now. Requests that overlap fetch only one, and a file is fetched only for want of any.
     pub fn take_turn_to_fetch_hint(&mut self, source: HintSource, now: Duration) -> bool {
-        let is_wanted = source == HintSource::Datagram || now >= self.calm_until;
+        let is_wanted = source == HintSource::Datagram || now >= self.calm_until && self.slow_ms(now) == 0;
         let is_due = is_wanted && now >= self.no_hint_fetch_until[source as usize];
         if is_due {
             self.put_off_hint_fetch(source, now);
@@ -179,8 +204,11 @@ impl ServerSelector {
         (0..self.servers()).any(|server| self.is_open(server, now))
     }
 
-    /// Whether more servers have lately failed for this cause than can be faulty.
+    /// Whether more servers have lately failed for this cause than can be faulty, for this client or for a publisher.
     pub fn is_widespread(&self, cause: Cause, now: Duration) -> bool {
+        if cause == Cause::Load && self.is_hinted_overloaded(now) {
+            return true;
+        }
         let failures = self.standings.iter().filter_map(|standing| standing.failure);
         failures.filter(|&(theirs, until)| theirs == cause && now < until).count() > self.faults.max(FEW_SERVERS)
     }

@@ -18,4 +18,5 @@ mod restarts;
 mod slotted_retries;
 pub(crate) mod stage;
 mod stalls;
+mod visits;
 mod waits;

@@ -27,7 +27,7 @@ use std::{
     time::Duration,
 };
 use tokio::time::{Instant, sleep, sleep_until};
-use troth_model::{Attestation, Checked, Hash, Network, SecretKey};
+use troth_model::{Attestation, Hash, Network, SecretKey};
 
 use crate::{
     Error,
@@ -146,6 +146,7 @@ impl Publisher {
             && network.servers == before.servers
         {
             new.unresponsive.clone_from(&old.unresponsive);
+            new.slow_ms = old.slow_ms;
         }
         *self.signer.lease.lock() = lease;
         if read(&self.file)? == before {
@@ -162,12 +163,12 @@ impl Publisher {
             Some(health) => health,
             None => Health::new(&before)?,
         };
-        let unresponsive = self.health.insert(health).unresponsive().await;
-        self.hints.set(&before, unresponsive.clone());
-        if unresponsive == checked.unresponsive || read(&self.file)? != before {
+        let hinted = self.health.insert(health).hint(&checked).await;
+        self.hints.set(&before, &hinted);
+        if hinted == checked || read(&self.file)? != before {
             return Ok(None);
         }
-        let network = Network { checked: Some(Checked { unresponsive, ..checked }), ..before };
+        let network = Network { checked: Some(hinted), ..before };
         replace(&self.file, &network).map(|()| Some(network))
     }
 

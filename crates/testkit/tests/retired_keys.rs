@@ -185,6 +185,18 @@ async fn blocking_every_publisher_deceives_nobody() {
     assert_eq!(epoch_accepted_among(&[retired(Word::None), unattested]).await, 1);
 }
 
+/// The liars take up the time of both rounds of scouts, or answer for them at once.
+#[tokio::test]
+async fn scouts_neither_end_a_cross_check_nor_shorten_its_wait() {
+    let far = Address { delay_ms: 1700, word: Word::None, ..honest(&chain(&[12])) };
+    let accepted = async |delay_ms| {
+        let liars = vec![Address { delay_ms, ..retired(Word::Replayed) }; 10];
+        epoch_accepted_among(&[vec![retired(Word::None)], liars, vec![far.clone()]].concat()).await
+    };
+    let epochs = tokio::join!(accepted(1), accepted(1), accepted(100_000), accepted(100_000), accepted(100_000));
+    assert_eq!(epochs, (1, 1, 1, 1, 1));
+}
+
 /// This is the one attacker that a cross-check stops and an attestation does not.
 #[tokio::test]
 async fn retired_keys_and_a_named_publisher_together_deceive_a_new_client() {

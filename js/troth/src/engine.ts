@@ -274,8 +274,8 @@ export class LocalEngine {
     this.#core.vouch(ms);
   }
 
-  async hint(unresponsive: number[] | undefined, untilMs: number) {
-    this.#core.hint(unresponsive && new Uint8Array(Uint16Array.from(unresponsive).buffer), untilMs);
+  async hint(unresponsive: number[] | undefined, slowMs: number, untilMs: number) {
+    this.#core.hint(unresponsive && new Uint8Array(Uint16Array.from(unresponsive).buffer), slowMs, untilMs);
   }
 
   async resume() {

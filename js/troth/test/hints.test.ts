@@ -36,6 +36,27 @@ test("a hint counts for nothing if it is old, malformed or about other addresses
   }
 });
 
+test("a phone does not hedge while its file says that all servers are slow", async () => {
+  const callsWith = async (slow_ms?: number) => {
+    let calls = 0;
+    const slow: typeof fetch = async (url, init) => {
+      if (String(url).includes("/v1/query")) calls += 1;
+      await new Promise((resolve) => setTimeout(resolve, 500));
+      return fetch(url, init);
+    };
+    const file = fileNaming([]);
+    const mine = await connect(
+      { ...file, checked: { ...file.checked, slow_ms } },
+      { storage: memoryStorage(), fetch: slow },
+    );
+    mine.vouch(60_000);
+    await mine.query(ROW);
+    return calls;
+  };
+  expect(await callsWith(950)).toBe(1);
+  expect(await callsWith()).toBeGreaterThan(1);
+});
+
 test("a split reply that ends without its reading is a refusal, and no lie", async () => {
   const cutShort: typeof fetch = (_, init) => {
     expect(new Headers(init?.headers).get("accept")).toContain("application/x-troth-split");

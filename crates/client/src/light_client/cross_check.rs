@@ -5,14 +5,22 @@
 //!
 //! A client that is new or has slept long judges no reply before it has cross-checked, or has had an
 //! [attestation](super::attestation). So the header that its home then keeps is also the record of that. With publishers, it
-//! cross-checks only once a reply has come without one, or is overdue. With none, it does so beside its first request.
+//! cross-checks only once a reply has come without one, or is overdue within a short timeout. With none, it does so beside its
+//! first request.
+//!
+//! One server that withholds the attestation must not cost a call to every address. So *scouts* are called first: two addresses,
+//! and then enough to make f. An attestation from any of them ends the cross-check, and nothing else does. The wait for silent
+//! addresses begins only when all have been called.
 //!
 //! An address answers only with the hash of the last header that it could prove. The first reply usually brings that proof, and
 //! otherwise the client fetches it. No liar can shorten the time that an honest address has for either step. A request that
 //! has too little time for two steps asks every address for the proofs themselves.
 
 use super::first_to_finish;
-use crate::{Call, Client, Delivery, Fault, LightClientOn, Now, Platform, trust::cross_checks::Claim};
+use crate::{
+    Call, Client, Delivery, Fault, LightClientOn, Now, Platform,
+    trust::{accept::DETOUR, cross_checks::Claim},
+};
 use futures_util::future::{Either, select};
 use std::{
     future::poll_fn,
@@ -28,6 +36,12 @@ const BEHIND_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long silent addresses are awaited by a client that is new or has slept, and by one that was told a time long past.
 const WAIT_AFTER_SLEEP: Duration = Duration::from_secs(2);
 const WAIT_WHEN_BEHIND: Duration = Duration::from_secs(5);
+/// A request that has this long gives every server its turn, and can still cross-check after the last one's reply.
+const AMPLE_TIME: Duration = Duration::from_secs(16);
+/// Scouts are called first only if the request has this long left.
+const SCOUTING_TIME_MIN: Duration = Duration::from_secs(8);
+/// Among twelve servers, a single scout would be the second of three liars for over one visitor in a hundred.
+const FIRST_SCOUTS: usize = 2;
 /// A device whose clock is wrong would otherwise cross-check at every request.
 const CROSS_CHECK_PAUSE: Duration = Duration::from_secs(60 * 60);
 /// How often a request looks whether another's cross-check is over.
@@ -53,8 +67,10 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     /// How long a request that has so much `time` in all hopes for an attestation. What is left suffices for a cross-check.
-    pub(super) fn cross_check_delay(&self, time: Duration) -> Duration {
-        if self.has_publishers() && self.has_slept() { time / 3 } else { Duration::ZERO }
+    /// With ample time it awaits a reply, since in an overload every request is overdue.
+    pub(super) fn cross_check_delay(&self, time: Duration) -> Option<Duration> {
+        let hopes = self.has_publishers() && self.has_slept();
+        if hopes { (time < AMPLE_TIME).then(|| time / 3) } else { Some(Duration::ZERO) }
     }
 
     /// Begins a cross-check if one is due, unless another request has just begun one. The request has so much `time` in all.
@@ -64,18 +80,19 @@ impl<D: Platform> LightClientOn<D> {
         is_awaited: &IsAwaited,
     ) -> Option<CrossCheck<impl Future<Output = bool>>> {
         let claim = self.has_slept().then(|| self.client().cross_checks.claim())??;
-        let calls = Box::pin(self.cross_check(Some(claim), WAIT_AFTER_SLEEP, time, is_awaited));
+        let calls = Box::pin(self.cross_check(Some(claim), WAIT_AFTER_SLEEP, time, is_awaited, Vec::new()));
         Some((calls, self.now().steady + WAIT_AFTER_SLEEP.min(time / 2)))
     }
 
     /// Returns whether a reply may be judged, or false at the `deadline`. A request passes its `own` cross-check, unless that
-    /// has ended, and when it `began`.
+    /// has ended, when it `began`, and the servers that it has `called`.
     pub(super) async fn await_cross_check(
         &self,
         own: Option<CrossCheck<impl Future<Output = bool>>>,
         is_awaited: &IsAwaited,
         began: Duration,
         deadline: Duration,
+        called: &[usize],
     ) -> bool {
         is_awaited.store(true, Relaxed);
         if let Some((calls, until)) = own {
@@ -94,7 +111,9 @@ impl<D: Platform> LightClientOn<D> {
             if claim.is_some() || now >= patience_ends {
                 // With publishers this is the first cross-check, and a liar that holds its reply back must not shorten it.
                 let time = deadline.saturating_sub(if self.has_publishers() { began } else { now });
-                let calls = Box::pin(self.cross_check(claim, WAIT_AFTER_SLEEP, time, is_awaited));
+                let may_scout = self.has_publishers() && deadline.saturating_sub(now) >= SCOUTING_TIME_MIN;
+                let scouts = if may_scout { self.pick_scouts(called, now) } else { Vec::new() };
+                let calls = Box::pin(self.cross_check(claim, WAIT_AFTER_SLEEP, time, is_awaited, scouts));
                 if let Either::Right(_) = select(calls, pin!(self.platform.sleep_until(deadline))).await {
                     return false;
                 }
@@ -110,7 +129,7 @@ impl<D: Platform> LightClientOn<D> {
     pub(super) async fn cross_check_at_length(&self, deadline: Duration) {
         let claim = self.client().cross_checks.claim();
         let time = deadline.saturating_sub(self.now().steady);
-        Box::pin(self.cross_check(claim, WAIT_WHEN_BEHIND, time, &IsAwaited::new(true))).await;
+        Box::pin(self.cross_check(claim, WAIT_WHEN_BEHIND, time, &IsAwaited::new(true), Vec::new())).await;
         self.note_cross_checked();
         let now = self.now();
         self.client().cross_checks.lock().ended_at_length = Some(now.wall);
@@ -127,41 +146,76 @@ impl<D: Platform> LightClientOn<D> {
         }
     }
 
+    /// Returns the f best servers besides those that were `called`, the best first.
+    fn pick_scouts(&self, called: &[usize], now: Duration) -> Vec<usize> {
+        let selector = &mut self.client().selector;
+        let mut scouts = Vec::new();
+        while scouts.len() < selector.faults.max(1) {
+            let place = |server| (!called.contains(&server) && !scouts.contains(&server)).then_some((0, 0));
+            let Some(server) = selector.pick(now, &place) else { break };
+            scouts.push(server);
+        }
+        scouts
+    }
+
     fn note_cross_checked(&self) {
         let now = self.now();
         self.client().cross_checks.lock().ended = Some(now.wall);
     }
 
     /// Returns whether any address has answered. Of a request's `time` it takes at most half, or a little more if it must
-    /// fetch proofs. On a slow link, its calls go on for as long as none has been answered and no reply waits.
+    /// fetch proofs. On a slow link, its calls go on for as long as none has been answered and no reply waits. The time that
+    /// its `scouts` have to themselves comes on top of that.
     async fn cross_check(
         &self,
         mut claim: Option<Claim>,
         wait: Duration,
         time: Duration,
         is_awaited: &IsAwaited,
+        scouts: Vec<usize>,
     ) -> bool {
-        let began = self.now().steady;
         let epoch = self.client().last_checked_epoch();
         let target = format!("/v1/epochs?after={epoch}");
         let is_brief = wait <= time / 4;
         let mut calls = Vec::new();
-        let places = self.client().selector.servers();
-        for place in 0..places {
-            for url in self.client().urls_of(place) {
-                let call = Call::new(place, target.clone(), Vec::new());
-                let call = Call { url: url.map(String::from), bytes_max: Reply::EPOCHS_BYTES_MAX, ..call };
-                calls.push(Box::pin(self.ask_about_epochs(call, is_brief)));
+        let call_places = |places: &[usize], calls: &mut Vec<_>| {
+            for &place in places {
+                for url in self.client().urls_of(place) {
+                    let call = Call::new(place, target.clone(), Vec::new());
+                    let call = Call { url: url.map(String::from), bytes_max: Reply::EPOCHS_BYTES_MAX, ..call };
+                    calls.push(Box::pin(self.ask_about_epochs(call, is_brief)));
+                }
+            }
+        };
+        let mut scouted = Vec::new();
+        let (first, next) = scouts.split_at(scouts.len().min(FIRST_SCOUTS));
+        for places in [first, next] {
+            call_places(places, &mut calls);
+            let until = Some(self.scouts_are_late_at());
+            while !places.is_empty() && !calls.is_empty() {
+                let Some(answer) = self.next_answer(&mut calls, until, || false).await else { break };
+                if let (call, _, true) = answer {
+                    // The reply that waits may be a lie, and this connection is open.
+                    self.client().selector.suggest(call.server);
+                    self.note_cross_checked();
+                    return true;
+                }
+                scouted.push(answer);
             }
         }
+        let places = self.client().selector.servers();
+        call_places(&Vec::from_iter((0..places).filter(|place| !scouts.contains(place))), &mut calls);
+        let began = self.now().steady;
         // The addresses that may have proofs, each with the hash that it has named.
         let mut leads = Vec::new();
         let mut is_answered = false;
         let mut until = Some(began + wait.min(time / 2));
-        while !calls.is_empty() {
+        while !calls.is_empty() || !scouted.is_empty() {
             let is_late = until.is_none();
             let ends = || is_late && (is_answered || is_awaited.load(Relaxed));
-            match self.next_answer(&mut calls, until, ends).await {
+            let answer =
+                if scouted.is_empty() { self.next_answer(&mut calls, until, ends).await } else { scouted.pop() };
+            match answer {
                 Some((_, _, true)) => {
                     self.note_cross_checked();
                     return true;
@@ -214,6 +268,12 @@ impl<D: Platform> LightClientOn<D> {
             self.note_cross_checked();
         }
         is_answered
+    }
+
+    fn scouts_are_late_at(&self) -> Duration {
+        let (now, client) = (self.now().steady, self.client());
+        let patience = client.selector.patience(None, client.limits.patience, now) + DETOUR;
+        now + patience.max(client.selector.shared_delay(now)).min(crate::request::TURN)
     }
 
     /// Makes `call` as it is, or asks only for the hash that its proofs would end with.

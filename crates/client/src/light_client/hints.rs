@@ -13,7 +13,9 @@ impl<D: Platform> LightClientOn<D> {
     /// Takes in what a publisher's `network.json` says of the servers, which must be listed as they are for this client.
     pub fn take_hint(&self, checked: &Checked) {
         let now = self.now();
-        self.client().selector.hint(checked.unresponsive.as_deref(), checked.until.since(now.wall), now.steady);
+        let (selector, time) = (&mut self.client().selector, checked.until.since(now.wall));
+        selector.hint(checked.unresponsive.as_deref(), time, now.steady);
+        selector.hint_slowness(checked.slow_ms, time, now.steady);
     }
 
     /// Returns work to run beside a request that `began` then, unless a hint would be of no use to it. The work gives whether it

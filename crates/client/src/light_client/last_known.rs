@@ -186,7 +186,7 @@ impl<D: Platform> LightClientOn<D> {
             survey = Survey::begin(self);
         }
         // Both cross-checks come first, since a request that has little time would cut them short.
-        join(self.await_cross_check(NO_CROSS_CHECK, &AtomicBool::new(true), now, deadline), survey.finish()).await;
+        join(self.await_cross_check(NO_CROSS_CHECK, &AtomicBool::new(true), now, deadline, &[]), survey.finish()).await;
         let header = loop {
             let Some(rank) = survey.highest() else {
                 break self.header_from(&[], Rank::default(), Duration::MAX).await?;

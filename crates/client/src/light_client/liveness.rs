@@ -25,6 +25,7 @@ impl<D: Platform> LightClientOn<D> {
         let (patience, checks_max) = {
             let selector = &self.client().selector;
             let patience = selector.patience(selector.favourite(), limits.patience, began);
+            let patience = patience.max(selector.shared_delay(began));
             // A program that has named its server must be told if that fails.
             let has_no_choice = selector.servers() == 1 || selector.is_favourite_preferred();
             let is_needless = has_no_choice || selector.has_favourite_answered_within(UP_FOR, began);

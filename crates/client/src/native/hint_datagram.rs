@@ -23,6 +23,9 @@ const REQUEST_BYTES: usize = 256;
 const PUBLISHERS_MAX: usize = 4;
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// [`troth_model::Checked::unresponsive`] and [`troth_model::Checked::slow_ms`].
+type Hint = (Option<Vec<u16>>, Option<u16>);
+
 /// The datagrams about one list of servers.
 #[derive(Debug)]
 pub struct HintDatagrams {
@@ -43,17 +46,17 @@ impl HintDatagrams {
     }
 
     /// Returns a publisher's reply, unless `request` is anything but a request about this list.
-    pub fn reply(&self, request: &[u8], unresponsive: &Option<Vec<u16>>) -> Option<Vec<u8>> {
+    pub fn reply(&self, request: &[u8], hint: &Hint) -> Option<Vec<u8>> {
         let rest = request.strip_prefix(&self.head[..]).filter(|_| request.len() == REQUEST_BYTES)?;
-        Some([&rest[..NONCE_BYTES], &wire::encode(unresponsive)].concat()).filter(|reply| reply.len() < REQUEST_BYTES)
+        Some([&rest[..NONCE_BYTES], &wire::encode(hint)].concat()).filter(|reply| reply.len() < REQUEST_BYTES)
     }
 
     pub(super) fn has_publishers(&self) -> bool {
         !self.publishers.is_empty()
     }
 
-    /// Returns [`troth_model::Checked::unresponsive`], if any publisher replies. There must be one to ask.
-    pub(super) async fn ask(&self, nonce: [u8; NONCE_BYTES]) -> Option<Option<Vec<u16>>> {
+    /// Returns the hint, if any publisher replies. There must be one to ask.
+    pub(super) async fn ask(&self, nonce: [u8; NONCE_BYTES]) -> Option<Hint> {
         let asking = self.publishers.iter().map(|(host, port)| Box::pin(self.ask_one(host, *port, nonce)));
         Some(timeout(WAIT_MAX, select_ok(asking)).await.ok()?.ok()?.0)
     }
@@ -64,18 +67,18 @@ impl HintDatagrams {
         request
     }
 
-    async fn ask_one(&self, host: &str, port: u16, nonce: [u8; NONCE_BYTES]) -> io::Result<Option<Vec<u16>>> {
+    async fn ask_one(&self, host: &str, port: u16, nonce: [u8; NONCE_BYTES]) -> io::Result<Hint> {
         let mut failure = io::ErrorKind::NotFound.into();
         for address in resolver::SYSTEM.resolve(host, port).await? {
             match self.exchange(address, nonce).await {
-                Ok(unresponsive) => return Ok(unresponsive),
+                Ok(hint) => return Ok(hint),
                 Err(error) => failure = error,
             }
         }
         Err(failure)
     }
 
-    async fn exchange(&self, publisher: SocketAddr, nonce: [u8; NONCE_BYTES]) -> io::Result<Option<Vec<u16>>> {
+    async fn exchange(&self, publisher: SocketAddr, nonce: [u8; NONCE_BYTES]) -> io::Result<Hint> {
         let any = if publisher.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let socket = UdpSocket::bind(SocketAddr::new(any, 0)).await?;
         socket.connect(publisher).await?;
@@ -98,14 +101,14 @@ mod tests {
 
     #[test]
     fn only_a_whole_request_about_the_same_list_gets_a_reply_and_that_is_smaller() {
-        let (datagrams, hint) = (about(1, &[]), Some(vec![3]));
+        let (datagrams, hint) = (about(1, &[]), (Some(vec![3]), None));
         let request = datagrams.request([7; 32]);
         let reply = datagrams.reply(&request, &hint).unwrap();
         for other in [&[][..], &request[..REQUEST_BYTES - 1], &about(2, &[]).request([7; 32]), &reply] {
             assert_eq!(datagrams.reply(other, &hint), None);
         }
-        assert!(datagrams.reply(&request, &Some(vec![0; 100])).unwrap().len() < request.len());
-        assert_eq!(datagrams.reply(&request, &Some(vec![0; 200])), None);
+        assert!(datagrams.reply(&request, &(Some(vec![0; 100]), Some(u16::MAX))).unwrap().len() < request.len());
+        assert_eq!(datagrams.reply(&request, &(Some(vec![0; 200]), None)), None);
     }
 
     #[tokio::test]
@@ -116,10 +119,10 @@ mod tests {
         let publishers = async {
             let mut request = [0; REQUEST_BYTES];
             let client = stale.recv_from(&mut request).await.unwrap().1;
-            stale.send_to(&datagrams.reply(&datagrams.request([6; 32]), &None).unwrap(), client).await.unwrap();
+            stale.send_to(&datagrams.reply(&datagrams.request([6; 32]), &(None, None)).unwrap(), client).await.unwrap();
             let client = sound.recv_from(&mut request).await.unwrap().1;
-            sound.send_to(&datagrams.reply(&request, &Some(vec![3])).unwrap(), client).await.unwrap();
+            sound.send_to(&datagrams.reply(&request, &(Some(vec![3]), Some(450))).unwrap(), client).await.unwrap();
         };
-        assert_eq!(tokio::join!(datagrams.ask([7; 32]), publishers).0, Some(Some(vec![3])));
+        assert_eq!(tokio::join!(datagrams.ask([7; 32]), publishers).0, Some((Some(vec![3]), Some(450))));
     }
 }

@@ -438,9 +438,9 @@ impl Servers {
 
     pub(super) async fn ask_for_hint(&self) -> Option<Checked> {
         let nonce = self.can_send_datagrams().then(|| self.environment().random())?;
-        let unresponsive = self.hint_datagrams.ask(nonce).await?;
+        let (unresponsive, slow_ms) = self.hint_datagrams.ask(nonce).await?;
         let at = self.environment().wall_time();
-        Some(Checked { at, until: at.after(HINT_LIFE), unresponsive })
+        Some(Checked { at, until: at.after(HINT_LIFE), unresponsive, slow_ms })
     }
 
     pub(super) async fn fetch_hint(&self) -> Option<Checked> {

@@ -11,6 +11,10 @@
 //! A hint can be minutes old when an overload begins. So a search overdraws the budget, and only a new client's query may
 //! begin one while that is spent.
 //!
+//! No hedge cures a slowness that all servers share, and every visitor's budget starts full. So while a publisher reports one,
+//! each call has [that long](ServerSelector::shared_delay) to itself, and no write is copied early. If it reports an overload,
+//! turns are as long as on a full link, and a query's late calls go by the rota.
+//!
 //! An overloaded server refuses at once, so silence means a bad server, and the first f + 1 servers are asked quickly.
 //! If they are all silent, a link is at fault and no call can help. So turns are then long for the first half of the time,
 //! and only after that do the remaining servers get short ones. At the end the first few are called again, since the
@@ -74,12 +78,13 @@ pub(super) struct CallSchedule {
     is_link_full: bool,
     /// How many attempts to connect have got no answer at all, as when a full link or its server drops them.
     ignored: u32,
-    /// Whether it has been refused in an overload.
+    /// Whether it has been refused in an overload, or has gone unanswered in one that a publisher reports.
     is_crowded_out: bool,
     late_at: Duration,
     /// Whether the latest call is late, and no hedge was allowed.
     is_hedge_held_back: bool,
     first_late_at: Duration,
+    called_at: Duration,
     first_write_turn_ends: Duration,
     patience: Duration,
     /// It is short enough for every server to be asked a second time.
@@ -130,6 +135,7 @@ impl CallSchedule {
             late_at: now,
             is_hedge_held_back: false,
             first_late_at: now,
+            called_at: now,
             first_write_turn_ends: now,
             patience: Duration::ZERO,
             backoff_max: BACKOFF_MAX.min(timeout / (selector.servers() as u32 + 4)).max(BACKOFF_MIN),
@@ -178,11 +184,18 @@ impl CallSchedule {
         }
         let is_new = self.is_plain_query() && !selector.is_connected(now);
         self.is_searching = selector.is_calm(now) && !self.is_bulk && (self.may_search || is_new);
+        let is_crowded = selector.budget.suspects_full_link() || selector.is_hinted_overloaded(now);
         if self.is_searching {
             self.is_link_full = false;
-        } else if self.calls > 0 && self.is_plain_query() && selector.budget.suspects_full_link() {
+        } else if self.calls > 0 && self.is_plain_query() && is_crowded {
             self.is_link_full = true;
+            self.is_crowded_out |= selector.is_hinted_overloaded(now);
             self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
+        }
+        let alone_until = self.called_at + selector.shared_delay(now);
+        if now < self.owed_at.min(alone_until) {
+            (self.late_at, self.is_hedge_held_back) = (alone_until, true);
+            return false;
         }
         let may_hedge = self.is_searching || selector.may_hedge(now);
         let is_due = now >= self.owed_at || self.is_worth_hedging(selector, now) && may_hedge;
@@ -246,6 +259,7 @@ impl CallSchedule {
         let had_asked_all = std::mem::replace(&mut self.has_asked_all, unasked == 0);
         self.second_calls = self.second_calls.saturating_sub(u32::from(had_asked_all));
         self.patience = patience;
+        self.called_at = now;
         self.bytes_heard = 0;
         self.owed_at = now + self.turn(unasked, now);
         self.owed_on_full_link_at = now + self.turn_of_at_least(QUERY_TURN, unasked, now);
@@ -277,7 +291,8 @@ impl CallSchedule {
 
     /// A write waits for a block wherever it is sent. And once more than f servers have been asked, an honest one has.
     fn is_worth_hedging(&self, selector: &ServerSelector, now: Duration) -> bool {
-        let write_hedges = if self.is_searching && self.is_small_write() { selector.unknown_faults(now) } else { 0 };
+        let may_copy = self.is_searching && self.is_small_write() && selector.shared_delay(now).is_zero();
+        let write_hedges = if may_copy { selector.unknown_faults(now) } else { 0 };
         self.hedging
             && match self.expected {
                 Expected::Held => self.calls <= WRITE_HEDGES_MAX.min(write_hedges as u32),

@@ -30,7 +30,7 @@ pub(super) fn server(servers: usize, now: Timestamp, later: usize) -> usize {
 }
 
 /// The servers that a refused query may call `now`, which are about a sixth of all.
-pub(super) fn servers_for_refused(servers: usize, now: Timestamp) -> impl Iterator<Item = usize> {
+pub(crate) fn servers_for_refused(servers: usize, now: Timestamp) -> impl Iterator<Item = usize> {
     (0..servers.div_ceil(REFUSED_LAP_SLOTS)).map(move |lap| server(servers, now, lap * REFUSED_LAP_SLOTS))
 }
 

@@ -1,16 +1,21 @@
 //! Stands for the app's host, from which each browser gets a publisher's `network.json` with the page.
 
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 use tokio::{runtime::Runtime, time::timeout};
 use troth_client::{HttpClient, LightClient};
-use troth_model::{Checked, Network, Publisher};
+use troth_model::{Checked, Network, Publisher, Timestamp};
 
 const FETCH_EVERY: Duration = Duration::from_secs(1);
+/// The app allows this much for the rounding of its host's clock.
+const DATE_ROUNDING: Duration = Duration::from_secs(2);
 
-/// What the newest file says of the servers.
+/// What the newest file says of the servers, and whether it has the epochs that visitors begin with.
 #[derive(Clone, Default)]
-pub struct Hints(Arc<Mutex<Option<Checked>>>);
+pub struct Hints(Arc<Mutex<Option<(Checked, bool)>>>);
 
 /// A benchmark has no web host, so the publisher's own port serves its file.
 pub fn let_stand_for_host(publisher: &mut Publisher) {
@@ -24,14 +29,14 @@ impl Hints {
         if let Some(url) = network.publishers.first().and_then(|publisher| publisher.file_url.clone())
             && let Ok(http) = HttpClient::new(&network.tls_roots)
         {
-            let newest = hints.0.clone();
+            let (newest, first_epochs) = (hints.0.clone(), network.epochs.clone());
             runtime.spawn(async move {
                 loop {
                     let fetch = http.fetch(axum::http::Request::get(&url).body(Vec::new().into()));
                     if let Ok(Ok(reply)) = timeout(FETCH_EVERY, fetch).await
-                        && let Ok(Network { checked, .. }) = serde_json::from_slice(reply.body())
+                        && let Ok(Network { checked, epochs, .. }) = serde_json::from_slice(reply.body())
                     {
-                        *newest.lock() = checked;
+                        *newest.lock() = checked.map(|checked| (checked, epochs == first_epochs));
                     }
                     tokio::time::sleep(FETCH_EVERY).await;
                 }
@@ -40,7 +45,13 @@ impl Hints {
         hints
     }
 
-    pub fn give_to(&self, browser: &LightClient) {
-        self.0.lock().iter().for_each(|checked| browser.take_hint(checked));
+    /// As in the app, only a browser that `is_new` goes by the file's date. One that returns has a file of its own.
+    pub fn give_to(&self, browser: &LightClient, is_new: bool) {
+        let Some((checked, has_same_epochs)) = self.0.lock().clone() else { return };
+        browser.take_hint(&checked);
+        if is_new && has_same_epochs {
+            let now = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default());
+            browser.vouch_for_committee(checked.until.since(now.after(DATE_ROUNDING)));
+        }
     }
 }

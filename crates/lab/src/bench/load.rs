@@ -194,7 +194,7 @@ impl Crowd {
         let client = self.own_client(visit.is_browser);
         client.phone.cross_check_alone();
         if visit.is_browser {
-            self.hints.give_to(&client.phone);
+            self.hints.give_to(&client.phone, !visit.is_returning);
         }
         if let Some(home) = self.old_home.get().filter(|_| visit.is_returning) {
             client.phone.recall_memory(home.clone());

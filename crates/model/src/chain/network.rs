@@ -160,6 +160,14 @@ pub struct Checked {
     /// did not, as in an overload. It is a hint, and decides only whom a client asks and how soon.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unresponsive: Option<Vec<u16>>,
+    /// How long most servers have lately taken over an answer at worst, if that is longer than usual. It is a hint too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slow_ms: Option<u16>,
+}
+
+impl Checked {
+    /// The [`Self::slow_ms`] of a network that is overloaded.
+    pub const OVERLOADED_MS: u16 = 1000;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

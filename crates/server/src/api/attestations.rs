@@ -26,7 +26,8 @@ const BEAT: Duration = Duration::from_millis(5);
 const LONG_BEAT: Duration = Duration::from_millis(20);
 const BATCH_MAX: usize = 4096;
 /// A publisher that gives no true signature in this time counts as silent. No reply waits for it until it has given one.
-const WAIT_MAX: Duration = Duration::from_millis(500);
+/// A reply without an attestation costs a call to every server, so the wait is nearly as long as a client's turn.
+const WAIT_MAX: Duration = Duration::from_millis(1200);
 /// A late call may still end, so that the next one finds its connection open.
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
@@ -50,6 +51,8 @@ struct Link {
     server: Servers,
     /// When to call it next, while it counts as silent.
     probe_at: Mutex<Option<Instant>>,
+    /// When its last true signature came.
+    signed_at: Mutex<Option<Instant>>,
 }
 
 impl Attestations {
@@ -106,7 +109,12 @@ fn links_to_publishers(roster: &Roster, old: &[Arc<Link>]) -> Vec<Arc<Link>> {
         let servers = vec![ServerAddress { url: publisher.url.clone() }];
         let server = roster.servers(&Network { servers, epochs: Vec::new(), ..network.clone() });
         let server = server.inspect_err(|error| tracing::warn!(%error, "a publisher cannot be called")).ok()?;
-        Some(Arc::new(Link { publisher: publisher.clone(), server, probe_at: Mutex::new(None) }))
+        Some(Arc::new(Link {
+            publisher: publisher.clone(),
+            server,
+            probe_at: Mutex::new(None),
+            signed_at: Mutex::new(None),
+        }))
     };
     let kept = |publisher: &Publisher| old.iter().find(|link| link.publisher == *publisher).cloned();
     network.publishers.iter().filter_map(|publisher| kept(publisher).or_else(|| open(publisher))).collect()
@@ -154,7 +162,13 @@ impl Link {
             // A publisher that has yet to hear of a new epoch signs for the old one, which no client of this server could use.
             let message = Attestation::message(epoch_start, root);
             let signature = signature.filter(|signature| self.publisher.key.signed(&message, signature));
-            *self.probe_at.lock() = signature.is_none().then(|| Instant::now() + PROBE_EVERY);
+            if signature.is_some() {
+                *self.signed_at.lock() = Some(Instant::now());
+                *self.probe_at.lock() = None;
+            } else if !is_late || self.signed_at.lock().is_none_or(|at| at < now) {
+                // Had it signed another batch meanwhile, this call would merely have lost packets.
+                *self.probe_at.lock() = Some(Instant::now() + PROBE_EVERY);
+            }
             _ = sender.send(signature.map(|signature| (self.publisher.key, signature)));
             if is_late {
                 drop(timeout(CALL_TIME_MAX, call).await);

@@ -81,8 +81,12 @@ impl Checker {
             (pending.next_committee, lease_until(due.after(seconds(pending.next_seconds.min(notice.seconds)))))
         });
         self.in_office = Vec::from_iter([(committee, lease)].into_iter().chain(next));
-        let checked =
-            (!lease.length.is_zero()).then(|| Checked { at: now, until: now.after(lease.length), unresponsive: None });
+        let checked = (!lease.length.is_zero()).then(|| Checked {
+            at: now,
+            until: now.after(lease.length),
+            unresponsive: None,
+            slow_ms: None,
+        });
         Ok((Network { checked, ..network }, (notice.seconds > 0).then(|| (trust.epoch_start(), lease))))
     }
 

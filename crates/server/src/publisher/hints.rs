@@ -4,7 +4,7 @@ use parking_lot::Mutex;
 use std::{convert::Infallible, time::Duration};
 use tokio::{net::UdpSocket, time::Instant};
 use troth_client::HintDatagrams;
-use troth_model::Network;
+use troth_model::{Checked, Network};
 
 /// A publisher that has not looked at the servers for this long gives no hint, so that another's is used.
 const AGE_MAX: Duration = Duration::from_secs(10);
@@ -16,13 +16,14 @@ pub struct Hints(Mutex<Option<Hint>>);
 
 struct Hint {
     datagrams: HintDatagrams,
-    unresponsive: Option<Vec<u16>>,
+    checked: Checked,
     at: Instant,
 }
 
 impl Hints {
-    pub fn set(&self, network: &Network, unresponsive: Option<Vec<u16>>) {
-        *self.0.lock() = Some(Hint { datagrams: HintDatagrams::new(network), unresponsive, at: Instant::now() });
+    pub fn set(&self, network: &Network, checked: &Checked) {
+        *self.0.lock() =
+            Some(Hint { datagrams: HintDatagrams::new(network), checked: checked.clone(), at: Instant::now() });
     }
 
     pub async fn answer(&self, socket: UdpSocket) -> Infallible {
@@ -39,6 +40,6 @@ impl Hints {
     fn reply(&self, request: &[u8]) -> Option<Vec<u8>> {
         let newest = self.0.lock();
         let hint = newest.as_ref().filter(|hint| hint.at.elapsed() < AGE_MAX)?;
-        hint.datagrams.reply(request, &hint.unresponsive)
+        hint.datagrams.reply(request, &(hint.checked.unresponsive.clone(), hint.checked.slow_ms))
     }
 }

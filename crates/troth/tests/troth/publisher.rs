@@ -151,6 +151,34 @@ fn a_publisher_that_lies_slowly_holds_up_only_the_first_replies() {
     });
 }
 
+#[test]
+fn a_publisher_that_is_late_still_attests_and_the_hint_says_how_late() {
+    let mut site = Site::new();
+    let [server, publisher] = [0, 49].map(|n| format!("127.0.0.1:{}", site.ports.first() + n));
+    let init = ["cluster", "init", "net", "--server", &server, "--publisher", &publisher, "--notice", "60"];
+    assert_eq!(site.run(&init).code, 0);
+    site.serve(0);
+    crate::restores::until_ready(&site, 0);
+    let file = "net/publisher-0/network.json";
+    let key = troth_model::SecretKey::from_hex(&site.read("net/publisher-0/key")).unwrap();
+    let id = published(&site, file).id;
+    let sign = async move |root: axum::body::Bytes| {
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        key.sign(&troth_model::Attestation::message(id, troth_model::Hash(root[..].try_into().unwrap()))).0.to_vec()
+    };
+    let runtime = Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind(&publisher)).unwrap();
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(sign)).into_future());
+    let _dating = Stopping(site.troth(&["cluster", "publish", file]).spawn().unwrap());
+    let slow_ms = || published(&site, file).checked?.slow_ms;
+    until("the hint tells of the delay", || slow_ms().is_some_and(|ms| (600..1000).contains(&ms)));
+
+    let client = troth_client::HttpClient::new(&[]).unwrap();
+    let url = format!("http://{server}/v1/epochs?attest={}&after=0", "00".repeat(32));
+    let reply = runtime.block_on(client.fetch(axum::http::Request::get(url).body(Vec::new().into()))).unwrap();
+    assert!(reply.headers().contains_key("troth-attestation"));
+}
+
 struct Stopping(std::process::Child);
 
 impl Drop for Stopping {
