@@ -55,7 +55,7 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
     let catalogue = light_client.catalogue();
     let height = args.as_of.map_or(present, Height);
     ensure!(height <= present, "the network has reached only height {present}");
-    let exports = exports(light_client, &catalogue, &args.tables, args.history).await?;
+    let exports = exports(&catalogue, &args.tables, args.history)?;
 
     let title = format!("Troth network {}, history {}", args.connect.network()?.id, light_client.history().name);
     write!(out, "{}{}", comment(&format!("{title}, at height {height}.")), postgres::opening(&exports))?;
@@ -85,6 +85,11 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
     for export in exports.iter().filter(|_| !args.history) {
         write!(out, "{}", export.foreign_keys(&catalogue))?;
     }
+    // Each table was asked for by its name.
+    ensure!(
+        light_client.catalogue().altered_at() == catalogue.altered_at(),
+        "a table was altered meanwhile; dump again"
+    );
     writeln!(out, "{}COMMIT;", postgres::annotations(&catalogue, &exports))?;
     out.flush()?;
     show::note(&format!("Verified and dumped at height {height}. Tables: {}. Rows: {rows}.", exports.len()));
@@ -92,19 +97,9 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
 }
 
 /// The tables with these `names`, or all that the members have declared. Each has the columns that `SELECT *` shows.
-pub async fn exports<'a>(
-    light_client: &LightClient,
-    catalogue: &'a Catalogue,
-    names: &[String],
-    has_history: bool,
-) -> Result<Vec<Export<'a>>> {
-    let mut exports = Vec::new();
-    for table in chosen_tables(catalogue, names)? {
-        let all = reading(light_client, &format!("SELECT * FROM {}", identifier(&table.name)), Height(0)).await?;
-        let shown = all.columns().iter().map(|column| column.name.as_str());
-        exports.push(Export::new(table, catalogue.tables(), shown, has_history));
-    }
-    Ok(exports)
+pub fn exports<'a>(catalogue: &'a Catalogue, names: &[String], has_history: bool) -> Result<Vec<Export<'a>>> {
+    let export = |table| Export::new(table, catalogue.tables(), has_history);
+    Ok(chosen_tables(catalogue, names)?.into_iter().map(export).collect())
 }
 
 /// A reserved id counts, since a program may have been given it for a row that is yet to commit.
@@ -126,13 +121,16 @@ fn chosen_tables<'a>(catalogue: &'a Catalogue, names: &[String]) -> Result<Vec<&
     for name in names {
         catalogue.find(name).with_context(|| format!("there is no table {name}"))?;
     }
-    let is_chosen = |table: &&Table| if names.is_empty() { !table.is_system() } else { names.contains(&table.name) };
+    let is_chosen = |table: &&Table| if names.is_empty() { table.is_alterable() } else { names.contains(&table.name) };
     Ok(catalogue.tables().iter().filter(is_chosen).collect())
 }
 
 pub async fn reading(light_client: &LightClient, query: &str, height: Height) -> Result<PagedQuery> {
     match light_client.parse(query, &[]).await {
-        Ok(Command::Select(plan)) => Ok(PagedQuery::new(plan).pinned_at(height)),
+        Ok(Command::Select(plan)) => {
+            plan.check_names_at(height, &light_client.catalogue())?;
+            Ok(PagedQuery::new(plan).pinned_at(height))
+        }
         Ok(_) => bail!("{query} is no query"),
         Err(Unsent::Unanswered(error)) => Err(error.into()),
         Err(invalid) => Err(invalid.into()),

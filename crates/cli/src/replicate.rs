@@ -80,12 +80,16 @@ impl Replica<'_> {
     async fn follow(&mut self) -> Result<()> {
         let mut is_current = None;
         loop {
+            let altered_at = self.light_client.catalogue().altered_at();
             match self.step().await {
                 Ok(height) if is_current.replace(true) != Some(true) => {
                     show::note(&format!("The replica equals the ledger at height {height}."));
                 }
                 Ok(_) => {}
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Answer(AnswerError::Erased))) => {
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(Error::Answer(AnswerError::Erased)))
+                        || self.light_client.catalogue().altered_at() > altered_at =>
+                {
                     self.psql.run(ROLLBACK)?;
                     continue;
                 }
@@ -107,7 +111,7 @@ impl Replica<'_> {
     async fn step(&mut self) -> Result<Height> {
         let header = self.newest_header().await?;
         let catalogue = self.light_client.catalogue();
-        let exports = dump::exports(&self.light_client, &catalogue, &self.args.tables, false).await?;
+        let exports = dump::exports(&catalogue, &self.args.tables, false)?;
         let enumerations = layout::enumerations(&exports);
         if enumerations != self.enumerations {
             self.psql.run(&enumerations)?;
@@ -115,7 +119,7 @@ impl Replica<'_> {
         }
 
         writeln!(self.psql, "BEGIN;")?;
-        let layout = Layout::of(&exports);
+        let layout = Layout::of(&exports, &catalogue);
         let mut unfilled = layout.replace(&self.layout, &exports, &mut self.psql)?;
         let last = self.held.as_ref().map(|(height, _)| Version::end_of(*height).0);
         // An erasure makes no new version.
@@ -129,6 +133,8 @@ impl Replica<'_> {
         for export in &exports {
             self.update(export, last.filter(|_| !unfilled.contains(&export.source.name)), header.height).await?;
         }
+        // Each table was asked for by its name.
+        ensure!(self.light_client.catalogue().altered_at() == catalogue.altered_at(), "a table was altered meanwhile");
         // Another client with the same home may have been told to follow a restart.
         ensure!(self.proven_in == Some(self.light_client.history()), "the network has restarted; run this again");
         let (height, at, hash) = (header.height, header.time.0, header.hash().to_string());

@@ -330,6 +330,7 @@ impl PagedQuery {
         // An outdated attempt may have begun under a later catalogue, but it adds no row.
         if !self.shares.is_outdated(server) {
             attempt.answer.follow_labels(&reply.catalogue)?;
+            attempt.answer.check_names(reply.value.as_of, &reply.catalogue)?;
         }
         attempt.catalogue.get_or_insert_with(|| reply.catalogue.clone());
         let time = reply.warrant.header.header().time;

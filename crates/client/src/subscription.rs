@@ -100,6 +100,7 @@ impl<D: Platform> LightClientOn<D> {
         // Only now is it known which columns the table has.
         let (sql, catalogue) = (Sql::new(sql, parameters), self.catalogue());
         let plan = change_plan(sql.plan(&catalogue).command.map_err(Invalid::from)?, &catalogue)?;
+        plan.check_names_at(proven, &catalogue).map_err(Invalid::from)?;
         let (ready, now) = (VecDeque::new(), self.platform.now().steady);
         Ok(Subscription {
             sql,
@@ -147,7 +148,11 @@ impl<D: Platform> LightClientOn<D> {
             let mut found = Found { after, by_height: BTreeMap::new(), bytes: 0 };
             let is_one_block = until == Moment::Height(after.next());
             while !reading.is_complete() && (is_one_block || found.bytes <= BACKLOG_BYTES_MAX) {
-                self.next_page(&mut reading).await?.rows.into_iter().for_each(|version| found.add(version));
+                let page = self.next_page(&mut reading).await;
+                if subscription.plan.is_outdated(&subscription.catalogue, &self.catalogue()) {
+                    return Err(AnswerError::ColumnsChanged.into());
+                }
+                page?.rows.into_iter().for_each(|version| found.add(version));
             }
             if !reading.is_complete() {
                 subscription.narrow(&found);

@@ -178,12 +178,20 @@ impl StateBuilder {
         row::read_columns(hidden_columns, &mut Reader(bytes), &mut versions)
             .map_err(|_| StateBuilderError::misfit())?;
         let era = if row::cell(&versions, ColumnId::UNTIL) == Cell::Null { Era::Live } else { Era::History };
+        drop(versions);
         self.add(id, era, bytes)
+    }
+
+    /// Like [`Self::restore`], for a version that this catalogue or a later one has decoded.
+    pub fn restore_cells(&mut self, id: TableId, cells: &[Cell]) -> Result<(), StateBuilderError> {
+        let table = self.schema.catalogue.table(id).ok_or_else(StateBuilderError::misfit)?;
+        let era = if row::cell(cells, ColumnId::UNTIL) == Cell::Null { Era::Live } else { Era::History };
+        self.add(id, era, &row::encode_in(table, cells))
     }
 
     fn add_new(&mut self, table: TableId, row: &[Cell]) -> Result<(), StateBuilderError> {
         self.intake.require_checks();
-        self.add(table, Era::Live, &row::encode(row))
+        self.restore_cells(table, row)
     }
 
     fn add(&mut self, table: TableId, era: Era, row: &[u8]) -> Result<(), StateBuilderError> {

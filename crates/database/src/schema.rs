@@ -2,7 +2,7 @@
 
 use crate::price::Price;
 use troth_model::{
-    Catalogue, Era, Index, MaterializedView, RuleKind, Table, TableId, TrieId,
+    Catalogue, Era, Height, Index, MaterializedView, RuleKind, Table, TableId, TrieId,
     system::{
         approvals, capacity, epochs, erasures, id_ranges, jobs, key_scopes, members, proposals, quotas, servers, sites,
         witnesses,
@@ -14,6 +14,8 @@ pub struct Schema {
     pub catalogue: Catalogue,
     /// The tables as writes are held to them: each unchecked rule that has the index it needs follows the other rules.
     pub enforced: Vec<Table>,
+    /// [`Table::altered_at`] of each table.
+    pub altered_at: Vec<Height>,
     /// Indexed by trie number. The tries of indexes that are not ready are here too.
     pub shapes: Vec<Shape>,
     /// For each index of each table, the number of its live trie. The catalogue would go through all indexes to find it.
@@ -86,6 +88,7 @@ impl Schema {
         Ok(Self {
             views: catalogue.tables().iter().zip(&live_tries).map(views_of).collect(),
             constraints: constraints_of(&enforced),
+            altered_at: enforced.iter().map(Table::altered_at).collect(),
             enforced,
             jobs,
             capacity: governance_table(&catalogue, capacity::NAME),
@@ -146,7 +149,12 @@ pub fn shape_of(catalogue: &Catalogue, id: TrieId) -> Result<Shape, StoreError> 
     let base = &catalogue.tables()[usize::from(id.table.0)];
     let index = &base.indexes[usize::from(id.index)];
     let unknown = || StoreError::Unknown(format!("index {}", index.name));
-    let table = if index.is_view() { index.materialized_view(base).ok_or_else(unknown)?.groups } else { base.clone() };
+    let table = match index.materialized_view(base) {
+        Some(view) => view.groups,
+        // A dropped view's tries stay empty, and its columns may have been altered since.
+        None if index.is_view() && !index.is_dropped() => return Err(unknown()),
+        None => base.clone(),
+    };
     let key = index.key(&table).ok_or_else(unknown)?;
     Ok(Shape { id, table, key, rules: catalogue.rules() })
 }

@@ -1,5 +1,6 @@
 //! What a proposal changes, who has approved it, and whether it can still be enacted.
 
+mod alterations;
 mod fetch;
 mod precedents;
 pub mod words;

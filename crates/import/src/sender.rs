@@ -161,7 +161,10 @@ impl Sender<'_> {
             let range = Range { table: self.table, condition: Condition::And(vec![rows, is_later]), last: None };
             Reads { height: Height(version.height().0.saturating_sub(1)), ranges: vec![range] }
         });
-        Ok(self.light_client.sign(&self.key, TransactionBody { stamped_at: None, reads, statements }).await?)
+        Ok(self
+            .light_client
+            .sign(&self.key, TransactionBody { stamped_at: None, planned_at: None, reads, statements })
+            .await?)
     }
 
     /// Also returns the last rejection for being over the quota or beyond the key's scope, which is no fault of any line's.

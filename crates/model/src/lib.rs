@@ -69,9 +69,10 @@ pub use query::{
 pub use reason::Reason;
 pub use rules::{Rules, UnknownRules};
 pub use schema::{
+    alteration::{Alteration, Renaming},
     annotations::{Annotations, Comment},
     catalogue::{Catalogue, CatalogueError, Era, TableId, TrieId},
-    change::{SchemaChange, SchemaEdit, keyless_reference},
+    change::{SchemaChange, SchemaEdit, Stage, keyless_reference},
     erasure::{Erasability, ErasableColumn, Erasure, Marks},
     generated::GeneratedColumn,
     job::{Job, JobKind, JobStatus},
@@ -83,7 +84,7 @@ pub use schema::{
     role::Role,
     row_rules, system,
     table::{Column, ColumnId, Index, IndexState, Rule, RuleKind, Table},
-    view::{Binding, Referent, View, ViewId},
+    view::{Binding, Dependency, Referent, View, ViewId},
 };
 pub use signing::{BadKey, PublicKey, SecretKey, Signature};
 pub use time::{Period, Timestamp};

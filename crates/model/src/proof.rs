@@ -214,7 +214,7 @@ impl<'a, 'r> ProofReader<'a, 'r> {
 
     /// If the node is a row, it is also decoded into `row`.
     #[inline]
-    pub fn read(&mut self, row: &mut Cells<'a>) -> Result<Node<'a, '_>, Malformed> {
+    pub fn read(&mut self, row: &mut Cells<'r>) -> Result<Node<'a, '_>, Malformed> {
         self.kinds = if self.nodes.is_multiple_of(4) { self.reader.byte()? } else { self.kinds >> 2 };
         self.nodes += 1;
         Ok(match self.kinds & 3 {

@@ -86,6 +86,8 @@ pub struct Rules {
     pub has_referential_actions: bool,
     /// Whether text and bytes can be erased from every version of a row. See [`crate::Erasure`].
     pub has_erasure: bool,
+    /// Whether a proposal can make an [`crate::Alteration`], such as dropping or renaming a table or a column.
+    pub has_alterations: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// Changing rows in their indexes may take so many units more, for as long as the changes take little memory.
@@ -157,6 +159,7 @@ impl Rules {
         has_conditional_writes: false,
         has_referential_actions: false,
         has_erasure: false,
+        has_alterations: false,
         transaction_work_max: 600_000,
         extra_change_work: 0,
         block_work_max: 2_000_000,
@@ -225,6 +228,7 @@ impl Rules {
         has_conditional_writes: true,
         has_referential_actions: true,
         has_erasure: true,
+        has_alterations: true,
         extra_change_work: 1_800_000,
         block_work_max: 3_000_000,
         block_node_bytes_max: 38_000_000,
@@ -253,6 +257,7 @@ impl Rules {
             && self.has_conditional_writes
             && self.has_referential_actions
             && self.has_erasure
+            && self.has_alterations
     }
 
     /// The alphabet of the constraints and views that are declared under these rules.

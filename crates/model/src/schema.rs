@@ -1,5 +1,6 @@
 //! Tables, indexes and the catalogue, and the rules that every schema must satisfy.
 
+pub mod alteration;
 pub mod annotations;
 pub mod catalogue;
 pub mod change;

@@ -17,9 +17,9 @@ pub(crate) mod upsert;
 pub(crate) mod witness_list;
 
 use crate::{
-    ColumnId, Condition, Consent, Domain, Erasure, Expression, Governance, Guard, Hash, History, KeyScope, Malformed,
-    PublicKey, Reads, Rules, SchemaEdit, SecretKey, Signature, TableId, Timestamp, TransactionId, Upsert, Value,
-    WriteKind, digest,
+    ColumnId, Condition, Consent, Domain, Erasure, Expression, Governance, Guard, Hash, Height, History, KeyScope,
+    Malformed, PublicKey, Reads, Rules, SchemaEdit, SecretKey, Signature, TableId, Timestamp, TransactionId, Upsert,
+    Value, WriteKind, digest,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -89,6 +89,9 @@ pub enum Statement {
         column: ColumnId,
         count: u16,
     } = 169,
+    /// The [`crate::Catalogue::altered_at`] that the signer knew, which is 0 unless this comes last. The transaction is aborted
+    /// if one of its [tables](Self::tables) has been altered since.
+    PlannedAt(Height) = 184,
     /// A transaction that has one may have no other kind of statement.
     Erase(Erasure) = 224,
 }
@@ -131,6 +134,16 @@ impl Statement {
             Self::Upsert(upsert) => Some(upsert.table),
             _ => None,
         }
+    }
+
+    /// The tables whose rows it writes, erases or makes a claim about.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        let (erased, figures) = match self {
+            Self::Erase(erasure) => (Some(erasure.table), &[][..]),
+            Self::Guard(guard) => (None, &guard.figures[..]),
+            _ => (None, &[][..]),
+        };
+        self.written_table().into_iter().chain(erased).chain(figures.iter().map(|(table, _)| *table))
     }
 
     /// The condition that finds the rows which it may replace.
@@ -220,6 +233,9 @@ impl SignedTransaction {
         self.try_transaction()?.statements.iter().try_for_each(|statement| match statement {
             Statement::ReserveIds { .. } if !rules.has_reserved_values => {
                 Err(Malformed("transaction: reserving ids needs version 4 of the rules"))
+            }
+            Statement::PlannedAt(_) if !rules.has_alterations => {
+                Err(Malformed("transaction: altered tables need version 4 of the rules"))
             }
             _ if !rules.has_conditional_writes
                 && (matches!(statement, Statement::Upsert(_))

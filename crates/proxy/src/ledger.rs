@@ -14,7 +14,7 @@ use futures_util::future::OptionFuture;
 use std::{cell::Cell, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
 use troth_client::{Error, Failure, Outcome, Page, PagedQuery, Selected, TransactionBody, Warrant, words};
-use troth_model::{Catalogue, Ending, SecretKey, TransactionId, Version};
+use troth_model::{Catalogue, Ending, Reason, SecretKey, TransactionId, Version};
 use troth_sql::{Plan, Writer};
 
 pub struct Ledger<'a> {
@@ -30,6 +30,8 @@ pub struct Ledger<'a> {
     deadline: Option<Instant>,
     /// Whether the present statement has committed. Neither a timeout nor a cancellation can stop it then.
     has_committed: bool,
+    /// Whether the present statement was aborted because one of its tables had been altered.
+    was_outdated: bool,
     /// They stay outstanding in the home until the client has been told, so that no crash can lose their endings.
     settled: Vec<TransactionId>,
     /// How long to wait before the last transaction is tried again, if it aborted.
@@ -50,6 +52,7 @@ impl<'a> Ledger<'a> {
             is_cancelled,
             deadline,
             has_committed,
+            was_outdated: false,
             settled,
             retry_after,
             waited,
@@ -96,7 +99,7 @@ impl<'a> Ledger<'a> {
     /// A cancellation that came before this is forgotten.
     pub fn begin_statement(&mut self, timeout: Option<Duration>) {
         self.is_cancelled.send_replace(false);
-        self.has_committed = false;
+        (self.has_committed, self.was_outdated) = (false, false);
         self.deadline = timeout.map(|timeout| Instant::now() + timeout);
         memory::interrupt_by(self.is_cancelled.subscribe(), self.deadline);
     }
@@ -192,6 +195,7 @@ impl<'a> Ledger<'a> {
         };
         self.settled.push(id);
         self.tell_of_lies(&warrant.failures, warrant.server);
+        self.was_outdated = matches!(receipt.ending, Ending::Aborted(Reason::TableAltered { .. }));
         let (ending, result) = match receipt.ending {
             Ending::Committed => ("committed", Ok(receipt.version)),
             Ending::Aborted(reason) => ("aborted", Err(Problem::aborted(&reason))),
@@ -206,6 +210,10 @@ impl<'a> Ledger<'a> {
             self.notices.push(Problem::new("00000", format!("proposal {proposal}")));
         }
         result
+    }
+
+    pub fn was_outdated(&self) -> bool {
+        self.was_outdated
     }
 
     pub fn forget_settled(&mut self) {

@@ -245,7 +245,15 @@ impl<'a> Session<'a> {
                 self.check_search_path(&statement.text)?;
                 let bytes = statement.text.len() + prepared::size_of_values(values);
                 let _running = is_query.then(|| Running::query(bytes)).transpose()?;
-                let progress = self.on_ledger(statement, values, is_last)?;
+                let is_alone = is_last && !self.transaction.has_written() && !self.transaction.has_read();
+                let progress = match self.on_ledger(statement, values, is_last) {
+                    // Its receipt has brought the catalogue that it lacked.
+                    Err(_) if is_alone && self.ledger.was_outdated() => {
+                        self.ledger.back_off()?;
+                        self.on_ledger(statement, values, is_last)
+                    }
+                    progress => progress,
+                }?;
                 self.show_warrant();
                 Ok(progress)
             }
@@ -343,7 +351,7 @@ impl<'a> Session<'a> {
             Some(Statement::Govern(Governance::Announce { .. } | Governance::AdvanceJob)) => "ANNOUNCE",
             Some(Statement::Govern(Governance::Approve { .. })) => "APPROVE",
             Some(Statement::Govern(Governance::Enact { .. })) => "ENACT",
-            Some(Statement::Guard(_)) | None => "ASSERT",
+            Some(Statement::Guard(_) | Statement::PlannedAt(_)) | None => "ASSERT",
         };
         self.check_may_write(verb)?;
         let count = if is_last && !self.transaction.has_written() {

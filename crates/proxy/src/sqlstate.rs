@@ -7,6 +7,7 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
     match kind {
         ErrorKind::Syntax | ErrorKind::TooManyValues => "42601",
         ErrorKind::Unsupported => "0A000",
+        ErrorKind::DependentObjects => "2BP01",
         ErrorKind::TooComplex => "54001",
         ErrorKind::UnknownTable => "42P01",
         ErrorKind::UnknownColumn => "42703",
@@ -35,7 +36,7 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
 pub fn of_reason(reason: &Reason) -> &'static str {
     match reason {
         Reason::Unrecognized { .. } => "23000",
-        Reason::Conflict { .. } | Reason::ReadsTooOld { .. } => "40001",
+        Reason::Conflict { .. } | Reason::ReadsTooOld { .. } | Reason::TableAltered { .. } => "40001",
         Reason::FutureRead { .. } | Reason::WeakKey { .. } | Reason::KeyRevoked { .. } => "22023",
         Reason::TooMuchWork { .. } | Reason::RowTooLarge { .. } | Reason::IndexKeyTooLarge { .. } => "54000",
         Reason::UnknownTable { .. } => "42P01",

@@ -257,9 +257,10 @@ impl Transaction {
         };
         let rows = rows.map_err(|problem| (problem, draft.failed_reads().cloned()))?;
         let (effects, height) = (is_write.then(|| draft.effects().clone()), draft.height());
-        let TransactionBody { reads, mut statements, stamped_at } =
+        let TransactionBody { reads, mut statements, stamped_at, planned_at } =
             draft.close().map_err(|invalid| (invalid.into(), None))?;
         (self.intent.stamped_at, self.now) = (self.intent.stamped_at.or(stamped_at), self.now.or(stamped_at));
+        planned_at.into_iter().for_each(|height| self.intent.note_plan(height));
         // As in PostgreSQL, a write takes the snapshot too.
         let reads = reads.or(height.filter(|_| is_repeatable).map(|height| Reads { height, ranges: Vec::new() }));
         let writes = statements.split_off(seen_count);

@@ -73,7 +73,7 @@ impl Simulation {
         let mut genesis =
             StateBuilder::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");
         for (table, rows) in (0..).map(TableId).zip(self.everything(peer, anchor.header.height)) {
-            let restore = |values: &Vec<Value>| genesis.restore(table, &row::encode(&row::cells(values)));
+            let restore = |values: &Vec<Value>| genesis.restore_cells(table, &row::cells(values));
             rows.iter().try_for_each(restore).expect("the rows fit their table");
         }
         let Asked { header: certified, .. } =

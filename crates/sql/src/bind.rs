@@ -41,7 +41,7 @@ use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
 
-pub use erasure::require_erasure;
+pub use erasure::{find_erased, require_erasure};
 pub use group::place_of;
 pub use labels::meets_unknown_labels;
 pub use text::with_backslashes;
@@ -316,7 +316,7 @@ pub fn find_table<'a>(tables: &'a [Table], Name { text, span }: &Name) -> Checke
 }
 
 /// Like [`find_table`], but it says so if the name is a view's.
-fn find_stored_table<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
+pub fn find_stored_table<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
     if catalogue.annotations().view(&name.text).is_some() {
         let problem = format!("`{}` is a view, which can only be queried", name.text);
         return Err(name.span.mistake(problem, "use its tables").of(ErrorKind::Unsupported));
@@ -324,10 +324,15 @@ fn find_stored_table<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(Tabl
     find_table(catalogue.tables(), name)
 }
 
+pub fn refuse_dropped(table: &Table, name: &Name) -> Checked<()> {
+    let mistake = || name.span.mistake(format!("`{}` has been dropped", name.text), "it can only be read or erased");
+    if table.is_dropped() { Err(mistake().of(ErrorKind::Forbidden)) } else { Ok(()) }
+}
+
 /// A declared column: the hidden ones are the network's to write.
 pub fn find_column(table: &Table, Name { text, span }: &Name) -> Checked<ColumnId> {
     let known = table.visible_columns().map(|(_, column)| column.name.as_str());
-    let found = table.column(text).filter(|it| it.index() >= ColumnId::HIDDEN && !table.is_companion(it.index()));
+    let found = table.column(text).filter(|it| it.index() >= ColumnId::HIDDEN && !table.is_hidden(it.index()));
     found.ok_or_else(|| {
         span.mistake(format!("{} declares no column `{text}`", table.name), one_of(known)).of(ErrorKind::UnknownColumn)
     })

@@ -5,7 +5,7 @@ use troth_model::{
     Versions,
 };
 
-use crate::{Formula, Heading, Kind, Plan};
+use crate::{Formula, Heading, Kind, Plan, SqlError};
 
 /// A query whose result changes only where a row of its one table does.
 #[derive(Clone, Debug)]
@@ -42,6 +42,25 @@ impl ChangePlan {
 
     pub fn lacks_labels_of(&self, catalogue: &Catalogue) -> bool {
         self.0.lacks_labels_of(catalogue)
+    }
+
+    /// Whether the table or a column that the query reads has another name or type in the `newest` catalogue than in the
+    /// one that it was `planned` by. A dropped one has another name.
+    pub fn is_outdated(&self, planned: &Catalogue, newest: &Catalogue) -> bool {
+        let source = &self.0.sources[0];
+        let Some((old, new)) = planned.table(source.scan.table).zip(newest.table(source.scan.table)) else {
+            return true;
+        };
+        let mut columns = (0..).map(ColumnId).zip(old.columns.iter().zip(&new.columns));
+        old.name != new.name
+            || columns.any(|(id, (old, new))| {
+                (old.name != new.name || !new.kind.extends(&old.kind)) && self.0.reads(source, id)
+            })
+    }
+
+    /// See [`Plan::check_names_at`].
+    pub fn check_names_at(&self, height: Height, catalogue: &Catalogue) -> Result<(), SqlError> {
+        self.0.check_names_at(height, catalogue)
     }
 
     /// The table that is watched, and those of its erasable columns that the query reads, according to the `newest` catalogue.

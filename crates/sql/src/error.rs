@@ -21,6 +21,17 @@ pub struct SqlError {
     pub may_be_outdated: bool,
 }
 
+impl SqlError {
+    /// Whether a value does not suit its column. A newer catalogue seldom changes that.
+    pub fn is_about_a_value(&self) -> bool {
+        use ErrorKind::*;
+        matches!(
+            self.kind,
+            NotNull | TextTooLong | NumberOutOfRange | TimeOutOfRange | Forbidden | TypeMismatch | InvalidText
+        )
+    }
+}
+
 /// What is wrong, for programs to act on. The wording of an error may change, so nothing may depend on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
@@ -60,6 +71,8 @@ pub enum ErrorKind {
     NumberOutOfRange,
     TimeOutOfRange,
     Arithmetic(Undefined),
+    /// A DROP without CASCADE names something that a view or a foreign key depends on.
+    DependentObjects,
     /// The statement writes to one of the network's own tables.
     Forbidden,
 }
@@ -183,11 +196,9 @@ impl Mistake {
     pub fn in_binding(self, text: &str, is_query: bool) -> SqlError {
         use ErrorKind::*;
         let may_be_outdated = match self.kind {
-            // No change of the schema alters a column's type.
-            TooComplex | UnknownParameter | NulInText | InvalidEscape | InvalidArgument | NotNull | TextTooLong
-            | NumberOutOfRange | TimeOutOfRange | Arithmetic(_) | Forbidden => false,
-            // But in a query, a name may come to mean a new column of another type.
-            TypeMismatch | InvalidText | UnknownOperator => is_query,
+            TooComplex | UnknownParameter | NulInText | InvalidEscape | InvalidArgument | Arithmetic(_) => false,
+            // A column may have been widened, or have gained a default.
+            NotNull | TextTooLong | NumberOutOfRange | TimeOutOfRange | Forbidden => !is_query,
             _ => true,
         };
         SqlError { may_be_outdated, ..self.within(text) }

@@ -3,6 +3,7 @@
 //! A rule that does not apply *misses*, and the next alternative is tried. Once a keyword has settled which rule
 //! applies, the rest is wrapped in [`need`], and a miss there becomes the error that the writer sees.
 
+mod alteration;
 mod boundary;
 mod call;
 mod definition;

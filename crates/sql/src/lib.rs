@@ -30,6 +30,7 @@ mod plan;
 mod provenance;
 mod pushdown;
 mod relation;
+mod reused_names;
 mod rewrite;
 mod schema;
 pub mod spell;

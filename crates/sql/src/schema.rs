@@ -1,11 +1,14 @@
 //! Schema files to a catalogue. A constraint that servers could not enforce is refused, never ignored.
 
+mod alteration;
 mod annotation;
 mod change;
 mod constraint;
+mod dropping;
 mod erasure;
 pub mod key;
 mod materialized;
+mod proposal;
 mod table;
 mod types;
 
@@ -20,7 +23,7 @@ use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
 use crate::syntax::{CreateIndex, Definition, Name, TypeName};
 use crate::{Dialect, SqlError, Zone, bind, grammar};
 
-pub(crate) use change::schema_change;
+pub(crate) use proposal::schema_change;
 pub(crate) use types::built_in_type;
 
 /// A catalogue in the making. Later files may use the types and tables of earlier ones.

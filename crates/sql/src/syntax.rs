@@ -46,7 +46,7 @@ pub struct Scope {
 
 #[derive(Debug)]
 pub enum Governance {
-    Propose { title: Expr, others: Vec<Change>, schema: SchemaStatements, span: Span },
+    Propose { title: Expr, others: Vec<Change>, schema: SchemaScript, span: Span },
     Approve { proposal: Expr, relayed: Vec<Expr> },
     Enact { proposal: Expr },
     RevokeApproval { proposal: Expr },
@@ -55,6 +55,79 @@ pub enum Governance {
 
 /// What a proposal says about the schema.
 #[derive(Debug, Default)]
+pub struct SchemaScript {
+    /// The text of all the statements, in which the queries of views have their places.
+    pub text: String,
+    pub first: SchemaStatements,
+    /// Each alteration, with the statements between it and the next.
+    pub later: Vec<(Alteration, SchemaStatements)>,
+}
+
+impl SchemaScript {
+    /// The statements since the last alteration.
+    pub fn last(&mut self) -> &mut SchemaStatements {
+        self.later.last_mut().map_or(&mut self.first, |(_, statements)| statements)
+    }
+
+    pub fn alter(&mut self, alteration: Alteration) {
+        self.later.push((alteration, SchemaStatements::default()));
+    }
+}
+
+/// A statement that needs [`troth_model::Rules::has_alterations`], and that is read by the schema as all before it leave it.
+#[derive(Debug)]
+pub enum Alteration {
+    Rename {
+        table: Name,
+        column: Option<Name>,
+        to: Name,
+    },
+    DropTables {
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    DropViews {
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    DropColumn {
+        table: Name,
+        column: Name,
+        if_exists: bool,
+        cascade: bool,
+    },
+    SetType {
+        table: Name,
+        column: Name,
+        of_type: TypeName,
+    },
+    SetDefault {
+        table: Name,
+        column: Name,
+        default: Option<Expr>,
+    },
+    DropNotNull {
+        table: Name,
+        column: Name,
+    },
+    /// One with a default or NOT NULL.
+    AddColumn(AddColumn),
+    CreateView {
+        name: Name,
+        query: Span,
+        or_replace: bool,
+    },
+    Comment {
+        relation: Name,
+        column: Option<Name>,
+        text: Option<String>,
+    },
+}
+
+/// Statements that only add to the schema or take indexes and constraints from it. Their order does not matter.
+#[derive(Debug, Default)]
 pub struct SchemaStatements {
     pub definitions: Vec<Definition>,
     pub added_labels: Vec<AddLabel>,
@@ -62,8 +135,6 @@ pub struct SchemaStatements {
     pub dropped_indexes: Vec<DropIndex>,
     pub dropped_views: Vec<DropIndex>,
     pub dropped_constraints: Vec<DropConstraint>,
-    /// The text of all the statements, in which the queries of views have their places.
-    pub text: String,
     /// The table and the column of each `SET NOT NULL`.
     pub required_columns: Vec<(Name, Name)>,
     /// The table and the column of each `SET ERASABLE`, and whether it has a salt.

@@ -202,8 +202,10 @@ fn no_transaction_writes_a_quota_or_is_named_as_its_writer() {
             Ending::Rejected(Reason::SystemTable { .. })
         ));
     }
-    let stale = test_chain
-        .sign(&TestChain::key(2), TransactionBody { stamped_at: None, reads: Some(reads), statements: Vec::new() });
+    let stale = test_chain.sign(
+        &TestChain::key(2),
+        TransactionBody { stamped_at: None, planned_at: None, reads: Some(reads), statements: Vec::new() },
+    );
     test_chain.commit(std::slice::from_ref(&stale));
     let ending = test_chain.receipt(stale.id()).unwrap().ending;
     assert!(matches!(ending, Ending::Aborted(Reason::Conflict { winner: None, .. })), "{ending:?}");

@@ -200,6 +200,14 @@ impl Answer {
         Ok(())
     }
 
+    /// Call it with the catalogue and the height of each reply. See [`Plan::check_names_at`].
+    pub fn check_names(&self, height: Height, catalogue: &Catalogue) -> Result<(), AnswerError> {
+        if self.whole_plan().as_of == Moment::Now || catalogue.altered_at() == Height(0) {
+            return Ok(());
+        }
+        self.plan.check_names_at(height, catalogue).map_err(|error| AnswerError::Sql(error.into()))
+    }
+
     /// The plan of the whole query, which it was started with.
     pub fn whole_plan(&self) -> &Plan {
         self.steps.as_ref().map_or(&self.plan, |steps| &steps.query)

@@ -26,13 +26,8 @@ pub struct Export<'a> {
 }
 
 impl<'a> Export<'a> {
-    pub fn new<'n>(
-        source: &'a Table,
-        tables: &[Table],
-        shown: impl Iterator<Item = &'n str>,
-        has_history: bool,
-    ) -> Self {
-        let shown = shown.filter_map(|name| source.column(name));
+    pub fn new(source: &'a Table, tables: &[Table], has_history: bool) -> Self {
+        let shown = source.visible_columns().map(|(id, _)| id);
         let versions = [ColumnId::SINCE, ColumnId::UNTIL].into_iter().filter(|_| has_history);
         Self { source, table: with_free_names(source, tables), columns: shown.chain(versions).collect(), has_history }
     }
@@ -136,6 +131,10 @@ impl<'a> Export<'a> {
         attempt(&format!("ALTER TABLE {} ALTER {} RESTART WITH {next}", self.name(), names(&self.table, &[column])))
     }
 
+    pub fn column_ids(&self) -> &[ColumnId] {
+        &self.columns
+    }
+
     pub fn columns(&self) -> impl Iterator<Item = &Column> {
         self.columns.iter().map(|id| &self.table.columns[id.index()])
     }
@@ -193,8 +192,10 @@ pub fn annotations(catalogue: &Catalogue, exports: &[Export]) -> String {
     for note in &catalogue.annotations().comments {
         let Some(export) = exports.iter().find(|export| export.table.name == note.relation) else { continue };
         let object = match note.column.as_ref().map(|name| export.source.column(name)) {
-            Some(Some(column)) => format!("COLUMN {}.{}", export.name(), names(&export.table, &[column])),
-            Some(None) => continue,
+            Some(Some(column)) if export.columns.contains(&column) => {
+                format!("COLUMN {}.{}", export.name(), names(&export.table, &[column]))
+            }
+            Some(_) => continue,
             None => format!("TABLE {}", export.name()),
         };
         script += &attempt(&format!("COMMENT ON {object} IS {}", literal(&note.text)));
@@ -279,7 +280,7 @@ mod tests {
         let mut schema = troth_sql::Schema::new();
         schema.read("CREATE TABLE t (id INT PRIMARY KEY, system_user TEXT CHECK (system_user <> ''))").unwrap();
         let table = schema.finish().find("t").unwrap().1.clone();
-        let script = Export::new(&table, &[], ["id", "system_user"].into_iter(), false).keys_and_rules();
+        let script = Export::new(&table, &[], false).keys_and_rules();
         assert!(script.contains(r#"CHECK ("system_user" <> '')"#), "{script}");
     }
 
@@ -289,7 +290,7 @@ mod tests {
         schema.read("CREATE TABLE t (id INT PRIMARY KEY, s TEXT CHECK (s LIKE 'a%'))").unwrap();
         let mut table = schema.finish().find("t").unwrap().1.clone();
         table.rules[0].kind = RuleKind::Check(Condition::Like(table.column("s").unwrap(), "a\0b".into()));
-        let script = Export::new(&table, &[], ["id", "s"].into_iter(), false).keys_and_rules();
+        let script = Export::new(&table, &[], false).keys_and_rules();
         assert!(script.ends_with("LIKE 'a\n-- b')\n") && !script.contains("DO "), "{script}");
         assert_eq!(comment("a\0b"), "-- a\n-- b\n");
     }

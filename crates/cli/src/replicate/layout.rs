@@ -4,16 +4,19 @@ use super::psql::Psql;
 use crate::dump::postgres::{Export, dollar_quoted, identifier, literal, type_name};
 use anyhow::Result;
 use std::{collections::BTreeMap, io::Write};
-use troth_model::{Type, Value};
+use troth_model::{Catalogue, Type, Value};
 
-/// For each table, the declaration of each column.
+/// For each table, the declaration of each column. It ends with their ids, since a name can pass to another table or column.
 #[derive(Clone, Default, PartialEq)]
 pub struct Layout(BTreeMap<String, Vec<String>>);
 
 impl Layout {
-    pub fn of(exports: &[Export]) -> Self {
+    pub fn of(exports: &[Export], catalogue: &Catalogue) -> Self {
         let declare = |export: &Export| {
-            let columns = export.columns().map(|it| format!("{} {}", identifier(&it.name), type_name(&it.kind)));
+            let table = catalogue.find(&export.source.name).map_or(0, |(id, _)| id.0);
+            let columns = export.columns().zip(export.column_ids()).map(|(column, id)| {
+                format!("{} {} /* {table}.{} */", identifier(&column.name), type_name(&column.kind), id.0)
+            });
             (export.source.name.clone(), columns.collect())
         };
         Self(exports.iter().map(declare).collect())
@@ -48,7 +51,7 @@ impl Layout {
             }
             for (declared, column) in columns.iter().zip(export.columns()).skip(old.0[name].len()) {
                 writeln!(psql, "ALTER TABLE {} ADD {declared};", export.name())?;
-                unfilled.extend((column.default != Value::Null).then(|| name.clone()));
+                unfilled.extend((column.fill != Value::Null).then(|| name.clone()));
             }
         }
         if self != old {

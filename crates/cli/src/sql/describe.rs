@@ -9,7 +9,7 @@ use troth_sql::spell;
 pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
     let row = |table: &Table| {
         let columns: Vec<_> = table.visible_columns().map(|(_, column)| column.name.as_str()).collect();
-        [table.name.clone(), columns.join(", ")]
+        [format!("{}{}", table.name, if table.is_dropped() { " (dropped)" } else { "" }), columns.join(", ")]
     };
     let views = catalogue.annotations().listed_views().map(|view| {
         let mut kept = catalogue.tables().iter().flat_map(Table::materialized_views);
@@ -20,7 +20,7 @@ pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
 }
 
 pub fn indexes(catalogue: &Catalogue) -> io::Result<()> {
-    let rows = declared_first(catalogue).flat_map(|table| {
+    let rows = declared_first(catalogue).filter(|table| !table.is_dropped()).flat_map(|table| {
         table
             .ready_indexes()
             .map(|(_, index)| [table.name.clone(), index.name.clone(), key(table, index) + &condition(table, index)])
@@ -57,6 +57,7 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
         )
     });
     list("Erasable", erasable)?;
+    list("Dropped columns", table.dropped_columns().map(|id| table.columns[id.index()].name.clone()))?;
     let building = table.indexes.iter().filter(|index| !index.is_ready() && !index.is_dropped());
     let building = building.map(|index| schema::index(table, index));
     let unchecked =

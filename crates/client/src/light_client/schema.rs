@@ -6,8 +6,8 @@
 
 use crate::{Error, Invalid, LightClientOn, Platform, RequestTask, Unsent};
 use std::time::Duration;
-use troth_model::{Datum, Hash, Height, PublicKey, Rules, Signer};
-use troth_sql::{Command, Planned, Sql};
+use troth_model::{Datum, Hash, Height, PublicKey, Rules, Signer, Statement};
+use troth_sql::{Command, Planned, Sql, SqlError};
 
 /// A write can be signed while the device is offline, so it must not wait a whole timeout for the catalogue.
 const WRITE_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -19,13 +19,15 @@ impl<D: Platform> LightClientOn<D> {
     pub async fn parse(&self, sql: &str, parameters: &[Datum]) -> Result<Command, Unsent> {
         let sql = Sql::new(sql, parameters);
         let Planned { mut command, needs_newest_catalogue } = sql.plan(&self.catalogue());
-        if needs_newest_catalogue {
+        if needs_newest_catalogue || matches!(&command, Ok(Command::Write(writes)) if self.asks_before_signing(writes))
+        {
+            let may_stand = command.as_ref().err().is_none_or(SqlError::is_about_a_value);
             let began = self.now().steady;
-            let timeout = self.limits().timeout.min(if command.is_ok() { WRITE_WAIT_MAX } else { Duration::MAX });
+            let timeout = self.limits().timeout.min(if may_stand { WRITE_WAIT_MAX } else { Duration::MAX });
             match self.refresh_catalogue_within(timeout).await {
                 Ok(_) => command = sql.plan(&self.catalogue()).command,
-                // Validators reject such a write if a change of the schema bears on it.
-                Err(_) if command.is_ok() => {}
+                // Validators refuse such a write if a change of the schema bears on it.
+                Err(_) if may_stand => {}
                 Err(error) => return Err(error.into()),
             }
             if let Ok(Command::Select(plan) | Command::Explain(plan)) = &mut command
@@ -35,6 +37,13 @@ impl<D: Platform> LightClientOn<D> {
             }
         }
         Ok(command.map_err(Invalid::from)?)
+    }
+
+    /// Whether it must ask a server for the time before it can sign `writes`. If it asks now, it can still plan them again, and
+    /// they are not aborted for a table that was altered while this client was away.
+    #[inline(never)]
+    fn asks_before_signing(&self, writes: &[Statement]) -> bool {
+        writes.iter().flat_map(Statement::tables).next().is_some() && self.client().time(self.now()).is_none()
     }
 
     /// The hash of the catalogue that the network was founded with.

@@ -51,9 +51,10 @@ impl<D: Platform> LightClientOn<D> {
         if let Some(restart) = self.client().restart() {
             return Err(crate::Error::Restarted(restart).into());
         }
+        // Asking for the time may bring a newer catalogue than the one that planned the writes.
+        let intent = intent.into().planned_by(&self.catalogue());
         // The usual life only has to outlast the timeout, but a life that the caller has chosen is a promise.
         let time = if self.limits().life.is_some() { self.earliest_time().await? } else { self.time().await? };
-        let intent = intent.into();
         self.writers().iter().for_each(|writer| writer.note_sent(&intent.statements));
         Ok(Client::unsigned(signer, intent, time.after(self.limits().life()), self.salt())?)
     }

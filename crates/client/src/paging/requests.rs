@@ -210,7 +210,7 @@ impl PagedQuery {
         }
         self.follow_catalogue(catalogue).ok()?;
         let mut answer = self.shared.answer.clone();
-        answer.follow_labels(catalogue).ok()?;
+        answer.follow_labels(catalogue).and_then(|()| answer.check_names(results.as_of, catalogue)).ok()?;
         answer.accept(results).ok()?;
         answer
             .next_query()

@@ -15,6 +15,29 @@ pub struct TransactionBody {
     pub statements: Vec<Statement>,
     /// The time that the client has filled in. The transaction expires soon enough for that not to be far from its block's date.
     pub stamped_at: Option<Timestamp>,
+    /// The least [`Catalogue::altered_at`] of the catalogues that its writes were planned by. If it is `None`, the signer's is taken.
+    pub planned_at: Option<Height>,
+}
+
+impl TransactionBody {
+    /// Notes that some of its writes were planned by a catalogue that had been altered at this height.
+    pub fn note_plan(&mut self, altered_at: Height) {
+        self.planned_at = Some(self.planned_at.map_or(altered_at, |earlier| earlier.min(altered_at)));
+    }
+
+    /// Says that its writes were planned by `catalogue`, unless it knows better.
+    #[must_use]
+    pub fn planned_by(self, catalogue: &Catalogue) -> Self {
+        Self { planned_at: self.planned_at.or(Some(catalogue.altered_at())), ..self }
+    }
+
+    /// Its statements as they are signed, with [`Statement::PlannedAt`] if a table has ever been altered.
+    pub fn into_parts(self) -> (Option<Reads>, Vec<Statement>) {
+        let Self { reads, mut statements, planned_at, .. } = self;
+        let has_tables = statements.iter().flat_map(Statement::tables).next().is_some();
+        statements.extend(planned_at.filter(|&height| height > Height(0) && has_tables).map(Statement::PlannedAt));
+        (reads, statements)
+    }
 }
 
 /// Its statements all see one height, that of the first, together with its own writes. Each write is held to the schema at that
@@ -42,6 +65,8 @@ pub struct TransactionBuilder {
     /// What the failure of the reading that is out would tell of: these rows if its check fails, and else these whole tables.
     failed_reads: FailedReads,
     tables_at_risk: Vec<TableId>,
+    /// [`Catalogue::altered_at`] for the write that is being worked out, unless a reply has it planned again.
+    unsettled_plan: Option<Height>,
 }
 
 /// What was read after it still counts after a rollback, since the caller has seen that.
@@ -92,6 +117,10 @@ impl TransactionBuilder {
         // If this fails, no reading comes back.
         self.is_reading = true;
         (self.failed_reads, self.tables_at_risk) = Default::default();
+        self.unsettled_plan = matches!(command, Command::PlannedWrite(_)).then(|| catalogue.altered_at());
+        if let Command::Write(_) = command {
+            self.intent.note_plan(catalogue.altered_at());
+        }
         let reading = match command {
             Command::Write(_) | Command::PlannedWrite(_) if self.is_read_only => return Err(Invalid::ReadOnly),
             Command::Write(statements) => match WritePlan::for_generating(&statements, catalogue) {
@@ -223,6 +252,9 @@ impl TransactionBuilder {
     pub fn finish(&mut self, mut reading: PagedQuery) -> Warrant {
         let (schema_ranges, counts_as_read) = (reading.schema_ranges(), reading.counts_as_read());
         self.intent.stamped_at = self.intent.stamped_at.or(reading.stamped_at());
+        if let Some(altered_at) = self.unsettled_plan.take() {
+            self.intent.note_plan(reading.catalogue().map_or(altered_at, Catalogue::altered_at));
+        }
         let guarded = reading.take_guarded().filter(|_| self.takes_guarded());
         let (is_guarded, write) = (guarded.is_some(), reading.take_write());
         self.is_spoiled |= write.is_none();

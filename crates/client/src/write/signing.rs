@@ -12,6 +12,7 @@ impl Client {
         time: Timestamp,
         salt: [u8; 16],
     ) -> Result<SignedTransaction, TooLarge> {
+        let intent = intent.into().planned_by(self.memory.catalogue());
         Ok(Self::unsigned(key.public(), intent, time.after(self.limits.life()), salt)?.sign(self.history(), key))
     }
 
@@ -21,8 +22,9 @@ impl Client {
         expiry: Timestamp,
         salt: [u8; 16],
     ) -> Result<Transaction, TooLarge> {
-        let TransactionBody { reads, statements, stamped_at } = intent.into();
-        let expiry = stamped_at.map_or(expiry, |time| expiry.min(time.after(Transaction::LIFE_MAX)));
+        let intent = intent.into();
+        let expiry = intent.stamped_at.map_or(expiry, |time| expiry.min(time.after(Transaction::LIFE_MAX)));
+        let (reads, statements) = intent.into_parts();
         let transaction = Transaction { signer, salt, expiry, reads, statements };
         match wire::encode(&transaction).len() + size_of::<Signature>() {
             bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),

@@ -254,7 +254,7 @@ fn erase_version(
         return Ok(());
     }
     tables.change(id, *era, &old, bytes, true)?;
-    tables.change(id, *era, &new, &row::encode(&new).into(), false)?;
+    tables.change(id, *era, &new, &row::encode_in(table, &new).into(), false)?;
     let version = erasures::version_of(table, &old);
     for column in erased {
         *number += 1;

@@ -16,7 +16,7 @@ use troth_model::{
 };
 use troth_trie::StoreError;
 
-/// A change of the schema copies, encodes and decodes the whole catalogue.
+/// Each stage of a change of the schema copies, encodes and decodes the whole catalogue.
 const CATALOGUE_BYTES_PER_WORK: usize = 4;
 /// Each constraint of a new table is compared with the indexes of that table, or the constraints of its parent.
 const WORK_PER_EDIT_BYTE: usize = 2;
@@ -177,7 +177,7 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     sites::apply(tables, &proposal.changes)?;
     witnesses::apply(tables, &proposal.changes)?;
     if let Some((change, after)) = proposal.changes.iter().find_map(Change::schema).zip(catalogue.as_ref()) {
-        jobs::follow(tables, change, after)?;
+        change.stages().try_for_each(|stage| jobs::follow(tables, stage.edits, after))?;
     }
     tables.remove(ids.proposals, &bytes)?;
     row[ColumnId::SINCE.index()] = Cell::Int(tables.version().0);
@@ -196,9 +196,12 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
 fn catalogue_after(tables: &mut Tables, changes: &[Change]) -> Result<Option<Catalogue>, Failure> {
     let Some(change) = changes.iter().find_map(Change::schema) else { return Ok(None) };
     let catalogue = tables.next_catalogue.as_ref().unwrap_or(&tables.schema().catalogue);
-    let work = catalogue.bytes().len() / CATALOGUE_BYTES_PER_WORK + WORK_PER_EDIT_BYTE * encoded_length(change);
-    tables.work.charge(work as u64)?;
-    change.apply(catalogue).map(Some).map_err(Failure::Rejected)
+    let (stages, edit_bytes) = (change.stages().count().max(1), encoded_length(change));
+    // A later stage works on a catalogue that the earlier ones have lengthened.
+    let bytes = stages * catalogue.bytes().len() + (stages - 1) * edit_bytes;
+    let height = tables.version().height();
+    tables.work.charge((bytes / CATALOGUE_BYTES_PER_WORK + WORK_PER_EDIT_BYTE * edit_bytes) as u64)?;
+    change.apply_at(catalogue, height).map(Some).map_err(Failure::Rejected)
 }
 
 /// Rejects an `ENACT` after which the `next` epoch could not begin, because its rules would make the catalogue too large.

@@ -16,7 +16,7 @@ use super::{
 use crate::{price::Price, state::row_count};
 use std::{mem, sync::Arc};
 use troth_model::{
-    Catalogue, Cell, Condition, Era, Job, JobKind, JobStatus, Malformed, Reason, SchemaChange, SchemaEdit, TableId, row,
+    Catalogue, Cell, Condition, Era, Job, JobKind, JobStatus, Malformed, Reason, SchemaEdit, TableId, row,
 };
 
 /// How many bytes of rows a step reads at a time, unless the rules have it read whole segments.
@@ -24,12 +24,12 @@ const BATCH_BYTES: usize = 32 << 10;
 /// What a view's job pays for decoding a row and moving its cursor, even if the view leaves the row out.
 const VIEW_ROW_WORK: u64 = 1;
 
-/// Records the jobs that an enacted `change` begins, and cancels those whose index or constraint it drops.
-pub fn follow(tables: &mut Tables, change: &SchemaChange, after: &Catalogue) -> Result<(), Failure> {
+/// Records the jobs that the `edits` of an enacted stage begin, and cancels those whose index, constraint or table they drop.
+pub fn follow(tables: &mut Tables, edits: &[SchemaEdit], after: &Catalogue) -> Result<(), Failure> {
     let id = tables.schema().jobs.ok_or(Failure::Rejected(Reason::NoGovernance))?;
     let table = |id: &TableId| &after.tables()[usize::from(id.0)];
     let (mut begun, mut dropped) = (Vec::new(), Vec::new());
-    for edit in &change.edits {
+    for edit in edits {
         let (list, kind, id, name) = match edit {
             SchemaEdit::CreateIndex { table, index } => (&mut begun, JobKind::Index, table, &index.name),
             SchemaEdit::AddRule { table, rule } if !rule.kind.limits_only_writers() => {
@@ -51,11 +51,13 @@ pub fn follow(tables: &mut Tables, change: &SchemaChange, after: &Catalogue) -> 
         }
     }
     for (job, bytes) in pending(tables, id)? {
-        if dropped.contains(&(job.kind, job.table_in(after)?.0, &job.name)) {
+        let (table, now) = job.table_in(after)?;
+        if now.is_dropped() || dropped.contains(&(job.kind, table, &job.name)) {
             tables.remove(id, &bytes)?;
             store(tables, id, &Job { status: JobStatus::Cancelled, ..job })?;
         }
     }
+    begun.retain(|(_, id, _)| !table(id).is_dropped());
     // A constraint may need one of the indexes.
     begun.sort_by_key(|(kind, ..)| *kind == JobKind::Constraint);
     let first = tables.count(id, Era::Live, Condition::TRUE)? as i64 + 1;

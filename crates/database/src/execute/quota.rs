@@ -130,7 +130,7 @@ fn is_revocation(signer: Signer, transaction: &SignedTransaction) -> bool {
 
 /// No block under rules 1 to 3 holds such a transaction.
 fn is_erasure(transaction: &SignedTransaction) -> bool {
-    is_short_and_only(transaction, |statement| matches!(statement, Statement::Erase(_)))
+    is_short_and_only(transaction, |statement| matches!(statement, Statement::Erase(_) | Statement::PlannedAt(_)))
 }
 
 fn is_short_and_only(transaction: &SignedTransaction, is_of_kind: impl Fn(&Statement) -> bool) -> bool {

@@ -26,6 +26,7 @@ pub fn run(
     signed: &SignedTransaction,
     Transaction { reads, statements, salt, .. }: &Transaction,
 ) -> Result<Option<Hash>, Failure> {
+    let statements = check_plan(tables, statements)?;
     if statements.len() > 1
         && let Some(reason) = statements.iter().find_map(reason_to_stand_alone)
     {
@@ -53,6 +54,21 @@ pub fn run(
     statements.iter().try_for_each(|statement| run.statement(statement))?;
     run.references.end_transaction(run.tables)?;
     run.tables.end().map(|()| run.proposal)
+}
+
+/// Aborts a transaction that was planned before one of its tables was altered. Returns its statements without the last, if that
+/// only says when it was planned.
+fn check_plan<'s>(tables: &Tables, statements: &'s [Statement]) -> Result<&'s [Statement], Failure> {
+    let (planned_at, statements) = match statements {
+        [others @ .., Statement::PlannedAt(height)] => (*height, others),
+        _ => (Height(0), statements),
+    };
+    let schema = tables.schema();
+    let is_altered = |id: &TableId| schema.altered_at.get(usize::from(id.0)).is_some_and(|&at| at > planned_at);
+    match statements.iter().flat_map(Statement::tables).find(is_altered) {
+        Some(id) => Err(Failure::Aborted(Reason::TableAltered { table: Name::new(&tables.table(id)?.name) })),
+        None => Ok(statements),
+    }
 }
 
 fn reason_to_stand_alone(statement: &Statement) -> Option<Reason> {
@@ -122,6 +138,7 @@ impl<'a> Run<'_, 'a> {
             &Statement::ReserveIds { table, column, count } => {
                 reserved::reserve_ids(self.tables, self.signer.member, GeneratedColumn { table, column }, count)
             }
+            Statement::PlannedAt(_) => Ok(()),
             Statement::Erase(erasure) => erase::by_owner(self.tables, self.signer, self.signed.signer(), erasure),
             Statement::Guard(guard) => claims::check_guard(self.tables, guard),
             Statement::Authorise { key, name, proof } => keys::authorise(self.tables, self.signer, key, name, proof),
@@ -137,7 +154,10 @@ impl<'a> Run<'_, 'a> {
 
     fn writable(&self, id: TableId) -> Result<&'a Table, Failure> {
         let table = self.tables.table(id)?;
-        rules::is_writable(table).map(|()| table).map_err(Failure::Rejected)
+        rules::is_writable(table)
+            .and_then(|()| rules::is_not_dropped(id, table))
+            .map(|()| table)
+            .map_err(Failure::Rejected)
     }
 
     /// A decoded row can be a hundred times larger than its bytes, so none is decoded unless all could be removed.
@@ -198,7 +218,8 @@ impl<'a> Run<'_, 'a> {
         new: Vec<Cells>,
     ) -> Result<(), Failure> {
         let table = self.tables.table(id)?;
-        if table.roles.is_empty() {
+        rules::gives_no_dropped_column(table, set, &new).map_err(Failure::Rejected)?;
+        if table.erasable_columns().next().is_none() {
             return self.replace(id, old, &new);
         }
         let salts = self.salts.draw(self.tables, table, new.len())?;
@@ -250,7 +271,7 @@ pub fn inserted<'a>(rules: &Rules, table: &Table, since: Cell<'a>, values: &'a [
 }
 
 fn updated<'a>(
-    table: &Table,
+    table: &'a Table,
     since: Cell<'a>,
     now: Option<Timestamp>,
     set: &'a [(ColumnId, Expression)],

@@ -81,7 +81,7 @@ impl Changes {
             let fitted = {
                 let mut cells = Cells::new();
                 let beyond = row::read_columns(&table.columns, &mut Reader(bytes), &mut cells)?;
-                (beyond != 0).then(|| row::encode(&cells))
+                (beyond != 0).then(|| row::encode_in(table, &cells))
             };
             fitted.into_iter().for_each(|fitted| *bytes = fitted.into());
         }
@@ -144,5 +144,5 @@ impl Changes {
 fn while_live(shape: &Shape, bytes: &[u8]) -> Result<Arc<[u8]>, Malformed> {
     let mut cells = row::decode(&shape.table, bytes)?;
     cells[ColumnId::UNTIL.index()] = Cell::Null;
-    Ok(row::encode(&cells).into())
+    Ok(row::encode_in(&shape.table, &cells).into())
 }

@@ -68,7 +68,7 @@ fn apply_one(
             if erasable.has_value(&own) {
                 erasable.erase(&mut own, marks);
                 drafts[trie].set(&key, None);
-                drafts[trie].set(&key, Some(row::encode(&own).into()));
+                drafts[trie].set(&key, Some(row::encode_in(table, &own).into()));
             }
         }
     }

@@ -145,7 +145,7 @@ impl<S: Source> Reader<S> {
     pub async fn later_edits(&mut self, entry: &Entry) -> Result<Vec<SchemaEdit>> {
         let mut edits = Vec::new();
         if entry.status != Status::Open && entry.proposal.changes.iter().any(|change| change.schema().is_some()) {
-            let sql = "SELECT encoded FROM troth_proposals {as_of} WHERE enacted_at IS NOT NULL AND _since >= $1";
+            let sql = "SELECT encoded FROM troth_proposals {as_of} WHERE enacted_at IS NOT NULL AND _since >= $1 ORDER BY _since";
             for row in self.select(sql, &[Datum::Integer(entry.version.0.into())]).await? {
                 edits.extend(decode(&row)?.changes.iter().filter_map(Change::schema).flat_map(|one| one.edits.clone()));
             }

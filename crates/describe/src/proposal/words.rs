@@ -1,11 +1,12 @@
 //! A proposal in plain words. They are made from its typed changes, so a proposer cannot make them say something else.
 
+use super::alterations;
 use super::fetch::{Entry, Status};
 use crate::schema as describe;
 use troth_client::words::{inert, number};
 use troth_model::{
-    Catalogue, Change, Column, ColumnId, EpochChange, Era, Erasability, Erasure, Hash, Index, Proposal, Quota,
-    RuleKind, SchemaChange, SchemaEdit, Table, TableId, Type, WitnessList, time,
+    Alteration, Catalogue, Change, Column, ColumnId, EpochChange, Era, Erasability, Erasure, Hash, Index, Proposal,
+    Quota, RuleKind, SchemaChange, SchemaEdit, Stage, Table, TableId, Type, WitnessList, time,
 };
 use troth_sql::{quoted_name, spell};
 
@@ -103,10 +104,26 @@ fn epoch(EpochChange { added, dropped, rules }: &EpochChange) -> Vec<String> {
 }
 
 fn schema(change: &SchemaChange, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
-    let before = tables_before(later, catalogue);
-    let mut tables = change.tables_with_labels(&before).unwrap_or(before);
-    for edit in &change.edits {
+    let (mut tables, is_current) = (tables_before(later, catalogue), change.base == catalogue.schema_hash());
+    change.stages().flat_map(|one| stage(one, &mut tables, is_current)).collect()
+}
+
+/// It leaves `tables` with the names and places by which the next stage goes.
+fn stage(stage: Stage, tables: &mut Vec<Table>, is_current: bool) -> Vec<String> {
+    if let [SchemaEdit::Alter(alteration)] = stage.edits {
+        let words = inert(&alterations::in_words(alteration, tables)).into();
+        alterations::redo(alteration, tables);
+        return vec![words];
+    }
+    if let Ok(labelled) = stage.tables_with_labels(tables) {
+        *tables = labelled;
+    }
+    for edit in stage.edits {
         match edit {
+            SchemaEdit::CreateIndex { table, index } => tables[usize::from(table.0)].indexes.push(index.clone()),
+            SchemaEdit::CreateMaterializedView { table, view } => {
+                tables[usize::from(table.0)].add_materialized_view(&view.name, &view.totals, view.condition.clone());
+            }
             SchemaEdit::CreateTable { id, table } => drop(tables.splice(usize::from(id.0).., [table.clone()])),
             SchemaEdit::AddColumn { table, column } => tables[usize::from(table.0)].columns.push(column.clone()),
             SchemaEdit::AllowErasure { table, column, erasability } => {
@@ -115,9 +132,10 @@ fn schema(change: &SchemaChange, catalogue: &Catalogue, later: &[SchemaEdit]) ->
             _ => {}
         }
     }
+    let tables = &**tables;
     let table = |id: &TableId| &tables[usize::from(id.0)];
     let lines = |edit: &SchemaEdit| match edit {
-        SchemaEdit::CreateTable { table, .. } => new_table(table, &tables),
+        SchemaEdit::CreateTable { table, .. } => new_table(table, tables),
         SchemaEdit::AddColumn { table: id, column: added } => {
             vec![format!(
                 "Add to {} the column {}. It is NULL in every row so far.",
@@ -174,27 +192,30 @@ fn schema(change: &SchemaChange, catalogue: &Catalogue, later: &[SchemaEdit]) ->
             "Add to {} the constraint {}: {}.{}",
             quoted_name(&table(id).name),
             quoted_name(&rule.name),
-            describe::rule(rule, table(id), &tables),
+            describe::rule(rule, table(id), tables),
             if rule.kind.limits_only_writers() { "" } else { " It is removed again if an existing row breaks it." }
         )],
         SchemaEdit::DropRules { table: id, name } => {
             let rules = table(id).all_rules().filter(|rule| rule.name == *name);
             let dropped = format!("Drop the constraint {} of {}.", quoted_name(name), quoted_name(&table(id).name));
-            let lifted = |rule| format!("Writes are no longer held to {}", describe::rule(rule, table(id), &tables));
-            let is_current = change.base == catalogue.schema_hash();
+            let lifted = |rule| format!("Writes are no longer held to {}", describe::rule(rule, table(id), tables));
             [dropped].into_iter().chain(rules.filter(|_| is_current).map(lifted)).collect()
         }
+        SchemaEdit::Alter(_) | SchemaEdit::NextStage => unreachable!("each is a stage by itself"),
     };
-    change.edits.iter().map(|edit| Vec::from_iter(lines(edit).iter().map(|line| inert(line))).join("\n")).collect()
+    stage.edits.iter().map(|edit| Vec::from_iter(lines(edit).iter().map(|line| inert(line))).join("\n")).collect()
 }
 
 /// A change names tables, columns and labels by numbers, which `later` edits may have given to others.
 fn tables_before(later: &[SchemaEdit], catalogue: &Catalogue) -> Vec<Table> {
     let (mut tables, mut count) = (catalogue.tables().to_vec(), usize::MAX);
-    for edit in later {
+    for edit in later.iter().rev() {
         match edit {
             SchemaEdit::CreateTable { id, .. } => count = count.min(id.0.into()),
-            SchemaEdit::AddColumn { table, column } => {
+            SchemaEdit::Alter(Alteration::Rename(it) | Alteration::Drop(it)) => {
+                alterations::set_name(it, &it.from, &mut tables)
+            }
+            SchemaEdit::AddColumn { table, column } | SchemaEdit::Alter(Alteration::AddColumn { table, column }) => {
                 // Any marks and salts after it are later still.
                 let table = &mut tables[usize::from(table.0)];
                 let Some(added) = table.column(&column.name) else { continue };
@@ -246,7 +267,7 @@ fn index_definition(table: &Table, index: &Index) -> String {
     format!("({}){}, which summarises {summarised}", describe::key(table, index), describe::condition(table, index))
 }
 
-fn column(column @ Column { name, kind, nullable, .. }: &Column) -> String {
+pub fn column(column @ Column { name, kind, nullable, .. }: &Column) -> String {
     let mut text = match kind {
         Type::Enum { name: kind, labels } => format!("{} {} {labels:?}", quoted_name(name), quoted_name(kind)),
         _ => format!("{} {kind}", quoted_name(name)),

@@ -2,6 +2,10 @@
 //!
 //! First comes a varint with one bit for each column that is not NULL, then those columns: integers as zigzag
 //! varints, bytes after their length. A column added later is therefore NULL in every older row.
+//!
+//! A column that was added with a default has a *fill*, which is what those older rows read as. In its cells, NULL and the fill
+//! trade places: the fill is left out, and a NULL is written as the fill would be. So a row still has exactly one encoding, and
+//! one that is decoded and encoded again keeps its hash.
 
 use crate::{
     Cell, Column, ColumnId, Malformed, Table, Value,
@@ -28,14 +32,37 @@ pub fn values(row: &[Cell]) -> Vec<Value> {
     row.iter().map(|cell| cell.to_value()).collect()
 }
 
+/// The bytes of a row of `table`. Cells beyond its columns, which a later catalogue has decoded, are left out.
+pub fn encode_in(table: &Table, row: &[Cell]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(8 * row.len());
+    write_in(table, row, &mut out);
+    out
+}
+
+/// Appends what [`encode_in`] gives.
+pub fn write_in(table: &Table, row: &[Cell], out: &mut Vec<u8>) {
+    if table.columns.iter().all(|column| column.fill == Value::Null) {
+        return write(&row[..row.len().min(table.columns.len())], out);
+    }
+    write(&Cells::from_iter(table.columns.iter().zip(row).map(|(column, &cell)| swap_fill(column, cell))), out);
+}
+
+fn swap_fill<'a>(column: &'a Column, cell: Cell<'a>) -> Cell<'a> {
+    match column.fill.cell() {
+        fill if cell == Cell::Null => fill,
+        fill if cell == fill => Cell::Null,
+        _ => cell,
+    }
+}
+
+/// For cells that no column with a fill holds, such as those of a system table. A stored row of any other needs [`encode_in`].
 pub fn encode(row: &[Cell]) -> Vec<u8> {
     let mut out = Vec::with_capacity(8 * row.len());
     write(row, &mut out);
     out
 }
 
-/// Appends the row's bytes.
-pub fn write(row: &[Cell], out: &mut Vec<u8>) {
+fn write(row: &[Cell], out: &mut Vec<u8>) {
     wire::put_wide(out, row.iter().rev().fold(0, |present, cell| present << 1 | u128::from(*cell != Cell::Null)));
     for cell in row {
         match cell {
@@ -48,14 +75,18 @@ pub fn write(row: &[Cell], out: &mut Vec<u8>) {
 
 /// Reads one row into `row`, replacing what it held.
 #[inline]
-pub fn read<'a>(table: &Table, reader: &mut Reader<'a>, row: &mut Cells<'a>) -> Result<(), Malformed> {
+pub fn read<'a, 'b: 'a>(table: &'a Table, reader: &mut Reader<'b>, row: &mut Cells<'a>) -> Result<(), Malformed> {
     let beyond = read_columns(&table.columns, reader, row)?;
     if beyond == 0 { Ok(()) } else { Err(Malformed("row: it has more columns than its table")) }
 }
 
 /// Reads only a row's first `columns`. Returns a bit for each later one that is not NULL.
 #[inline]
-pub fn read_columns<'a>(columns: &[Column], reader: &mut Reader<'a>, row: &mut Cells<'a>) -> Result<u128, Malformed> {
+pub fn read_columns<'a, 'b: 'a>(
+    columns: &'a [Column],
+    reader: &mut Reader<'b>,
+    row: &mut Cells<'a>,
+) -> Result<u128, Malformed> {
     row.resize(columns.len(), Cell::Null);
     // A copy of the reader can stay in registers.
     let mut rest = *reader;
@@ -66,13 +97,16 @@ pub fn read_columns<'a>(columns: &[Column], reader: &mut Reader<'a>, row: &mut C
             _ if column.kind.holds_bytes() => Cell::Bytes(rest.bytes()?),
             _ => Cell::Int(rest.signed()?),
         };
+        if !matches!(column.fill, Value::Null) {
+            *cell = swap_fill(column, *cell);
+        }
         present >>= 1;
     }
     *reader = rest;
     Ok(present)
 }
 
-pub fn decode<'a>(table: &Table, bytes: &'a [u8]) -> Result<Cells<'a>, Malformed> {
+pub fn decode<'a>(table: &'a Table, bytes: &'a [u8]) -> Result<Cells<'a>, Malformed> {
     let (mut reader, mut row) = (Reader(bytes), Cells::new());
     read(table, &mut reader, &mut row)?;
     reader.finish().map(|()| row)

@@ -51,8 +51,9 @@ pub enum Type {
     } = 13,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Value {
+    #[default]
     Null,
     Int(i64),
     Bytes(Vec<u8>),

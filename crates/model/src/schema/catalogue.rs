@@ -181,7 +181,9 @@ impl Catalogue {
 
     /// Returns this catalogue as the first of another network. Its views go on seeing only the columns that they saw here.
     #[must_use]
-    pub fn refounded(self) -> Self {
+    pub fn refounded(mut self) -> Self {
+        // Heights start again.
+        self.tables.iter_mut().for_each(|table| table.roles.retain(|(_, role)| !role.has_height()));
         let mut annotations = self.annotations.clone();
         for view in annotations.views.iter_mut().filter(|view| view.binding.is_none()) {
             for (table, width) in (0..).map(TableId).zip(widths(&self.tables)) {
@@ -227,7 +229,9 @@ impl Catalogue {
         if tables.iter().flat_map(Table::all_rules).any(|rule| rule.kind.is_newer_than(rules)) {
             return Err(Malformed("catalogue: it has a constraint that is newer than its rules").into());
         }
-        if tables.iter().any(|table| !table.roles.is_empty()) && !are_erasures_sound(rules, &tables) {
+        if tables.iter().flat_map(|table| &table.roles).any(|(_, role)| role.is_of_erasure())
+            && !are_erasures_sound(rules, &tables)
+        {
             return Err(Malformed("catalogue: it has a column that cannot be erased as it says").into());
         }
         let annotations = Annotations::read(&mut reader, rules)?;

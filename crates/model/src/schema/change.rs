@@ -3,16 +3,19 @@
 //! None of them touches a stored row. A new index or constraint of an existing table is left unfinished, for a [`crate::Job`].
 //! A state sync applies the enacted changes again to find the catalogue of a past height, so what [`SchemaChange::apply`] does
 //! is part of the rules.
+//!
+//! A change is made in *stages*, each as if it were a proposal of its own, but all or none. An [`Alteration`] is a stage by itself.
 
+use super::alteration::date_reused_names;
 use super::declarable::{can_gain_index, can_gain_rule, can_gain_view, is_declarable, is_declarable_column};
 use crate::{
-    Binding, Catalogue, Column, ColumnId, DeclaredView, Erasability, Hash, Index, IndexState, Reason, Rule, RuleKind,
-    Table, TableId, Type, Value, View, reason::Name, system, wire,
+    Alteration, Annotations, Binding, Catalogue, Column, ColumnId, DeclaredView, Erasability, Hash, Height, Index,
+    IndexState, Reason, Rule, RuleKind, Table, TableId, Type, Value, View, reason::Name, system, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
+    io, mem,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,6 +74,9 @@ pub enum SchemaEdit {
         table: TableId,
         index: u8,
     } = 145,
+    Alter(Alteration) = 184,
+    /// It parts two stages, neither of which is an alteration.
+    NextStage = 185,
     /// It appends the companions that the column lacks, which are NULL in every row that exists.
     AllowErasure {
         table: TableId,
@@ -104,21 +110,69 @@ fn read_index(reader: &mut impl io::Read) -> io::Result<Index> {
 }
 
 impl SchemaChange {
-    /// The catalogue after the change. Nothing about the change is taken on trust, since its proposer may have made it by hand.
+    /// The catalogue that the change would lead to, apart from the heights that it records.
     pub fn apply(&self, catalogue: &Catalogue) -> Result<Catalogue, Reason> {
+        self.apply_at(catalogue, catalogue.altered_at().next())
+    }
+
+    /// The catalogue after the block at `height` has made the change. Nothing about the change is taken on trust, since its
+    /// proposer may have made it by hand.
+    pub fn apply_at(&self, catalogue: &Catalogue, height: Height) -> Result<Catalogue, Reason> {
         if self.base != catalogue.schema_hash() {
             return Err(Reason::SchemaHasChanged);
         }
+        self.stages().try_fold(catalogue.clone(), |catalogue, stage| stage.apply(&catalogue, height))
+    }
+
+    pub fn stages(&self) -> impl Iterator<Item = Stage<'_>> {
+        let is_alone = |edit: &SchemaEdit| matches!(edit, SchemaEdit::Alter(_) | SchemaEdit::NextStage);
+        let runs = self.edits.chunk_by(move |first, second| !is_alone(first) && !is_alone(second));
+        let stages =
+            runs.scan(1, |next, edits| Some(Stage { first: mem::replace(next, *next + edits.len() as u32), edits }));
+        stages.filter(|stage| stage.edits != [SchemaEdit::NextStage])
+    }
+}
+
+/// Some of a change's edits, which go by the catalogue that the stage before has left.
+#[derive(Clone, Copy)]
+pub struct Stage<'a> {
+    /// The number of the first edit within its change, from 1 on.
+    first: u32,
+    pub edits: &'a [SchemaEdit],
+}
+
+impl Stage<'_> {
+    fn apply(self, catalogue: &Catalogue, height: Height) -> Result<Catalogue, Reason> {
+        let invalid = Reason::InvalidSchemaEdit { number: self.first };
+        let (mut tables, annotations) = match self.edits {
+            [SchemaEdit::Alter(alteration)] => alteration.apply(catalogue, height, invalid.clone())?,
+            _ => self.add_and_remove(catalogue)?,
+        };
+        if !(0..).map(TableId).zip(&tables).all(|(id, table)| table.is_free_of_dropped(id, &tables)) {
+            return Err(invalid);
+        }
+        check_new_names(catalogue.tables(), &tables)?;
+        if let Some(view) = tables.iter().find_map(|table| annotations.view(&table.name)) {
+            return Err(Reason::NameTaken { name: Name::new(&view.name) });
+        }
+        if tables.len() > Catalogue::TABLES_MAX.max(catalogue.tables().len()) {
+            return Err(Reason::SchemaTooLarge);
+        }
+        date_reused_names(catalogue.tables(), &mut tables, height);
+        catalogue.evolve_with(catalogue.rules(), tables, annotations).map_err(|_| Reason::SchemaTooLarge)
+    }
+
+    fn add_and_remove(self, catalogue: &Catalogue) -> Result<(Vec<Table>, Annotations), Reason> {
         let mut tables = self.tables_with_labels(catalogue.tables())?;
         let mut annotations = catalogue.annotations().clone();
         let mut added_rules = BTreeSet::new();
-        for (number, edit) in (1..).zip(&self.edits) {
+        for (number, edit) in (self.first..).zip(self.edits) {
             let invalid = || Reason::InvalidSchemaEdit { number };
             match edit {
                 SchemaEdit::CreateTable { id, table } if usize::from(id.0) == tables.len() => {
                     tables.push(table.clone())
                 }
-                SchemaEdit::CreateTable { .. } => return Err(invalid()),
+                SchemaEdit::CreateTable { .. } | SchemaEdit::Alter(_) | SchemaEdit::NextStage => return Err(invalid()),
                 SchemaEdit::AddColumn { table, column } => {
                     let table = declared(&mut tables, *table).filter(|table| can_gain(table, column));
                     table.ok_or_else(invalid)?.add_column(column.clone());
@@ -192,7 +246,7 @@ impl SchemaChange {
             }
         }
         // Tables may refer to each other, so they are checked once all are there.
-        for (number, edit) in (1..).zip(&self.edits) {
+        for (number, edit) in (self.first..).zip(self.edits) {
             let is_sound = match edit {
                 SchemaEdit::CreateTable { table, .. } => is_declarable(table, &tables),
                 SchemaEdit::AddRule { table, rule } => can_gain_rule(&tables[usize::from(table.0)], rule, &tables),
@@ -207,20 +261,13 @@ impl SchemaChange {
             let (table, column) = (Name::new(&table.name), Name::new(&table.columns[column.index()].name));
             return Err(Reason::ErasureAgainstRule { table, column, rule: Name::new(rule) });
         }
-        check_new_names(catalogue.tables(), &tables)?;
-        if let Some(view) = tables.iter().find_map(|table| annotations.view(&table.name)) {
-            return Err(Reason::NameTaken { name: Name::new(&view.name) });
-        }
-        if tables.len() > Catalogue::TABLES_MAX.max(catalogue.tables().len()) {
-            return Err(Reason::SchemaTooLarge);
-        }
-        catalogue.evolve_with(catalogue.rules(), tables, annotations).map_err(|_| Reason::SchemaTooLarge)
+        Ok((tables, annotations))
     }
 
     /// The `tables`, with the added labels in every column of their enumerations.
-    pub fn tables_with_labels(&self, tables: &[Table]) -> Result<Vec<Table>, Reason> {
+    pub fn tables_with_labels(self, tables: &[Table]) -> Result<Vec<Table>, Reason> {
         let mut all_added = BTreeMap::<_, Vec<_>>::new();
-        for (number, edit) in (1..).zip(&self.edits) {
+        for (number, edit) in (self.first..).zip(self.edits) {
             let SchemaEdit::AddLabel { enumeration, label } = edit else { continue };
             let added = all_added.entry(enumeration).or_default();
             let is_new = Type::enumeration_in(tables, enumeration).is_some_and(|old| !old.labels().contains(label));
@@ -281,6 +328,7 @@ fn declared(tables: &mut [Table], id: TableId) -> Option<&mut Table> {
 
 fn can_gain(table: &Table, column: &Column) -> bool {
     column.nullable
+        && !table.is_dropped()
         && column.default == Value::Null
         && is_declarable_column(column)
         && table.column(&column.name).is_none()

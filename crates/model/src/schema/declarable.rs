@@ -29,12 +29,18 @@ pub fn is_declarable(table: &Table, tables: &[Table]) -> bool {
 
 /// Whether `table` may be given `index`, which is ready as it comes from a proposal.
 pub fn can_gain_index(table: &Table, index: &Index) -> bool {
-    let mut bare =
-        Table { columns: table.columns.clone(), primary_key: table.primary_key.clone(), ..Table::new(&table.name) };
     table.indexes.len() < Catalogue::INDEXES_MAX
         && index.name.len() <= JOB_NAME_BYTES_MAX
-        && add_rebuilt(&mut bare, index).is_some()
-        && bare.indexes[0] == *index
+        && table.index_like(index).as_ref() == Some(index)
+}
+
+impl Table {
+    /// The index that has the name, the key, the condition and the summarised columns of `index`, if SQL can declare one.
+    pub fn index_like(&self, index: &Index) -> Option<Index> {
+        let mut bare =
+            Self { columns: self.columns.clone(), primary_key: self.primary_key.clone(), ..Self::new(&self.name) };
+        add_rebuilt(&mut bare, index).and_then(|()| bare.indexes.pop())
+    }
 }
 
 /// Whether `table` may be given a materialized view.
@@ -224,11 +230,11 @@ fn are_distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
     items.all(|item| seen.insert(item))
 }
 
-fn is_name(name: &str) -> bool {
+pub(super) fn is_name(name: &str) -> bool {
     is_text(name) && name.len() <= Catalogue::NAME_BYTES_MAX
 }
 
 /// The names that SQL makes up for indexes and constraints may be longer than any that can be written.
-fn is_text(name: &str) -> bool {
+pub(super) fn is_text(name: &str) -> bool {
     !name.is_empty() && !name.contains('\0')
 }

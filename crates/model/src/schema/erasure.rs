@@ -122,7 +122,7 @@ impl Table {
     /// The columns that `SELECT *` shows, and that an INSERT without a list of columns fills.
     pub fn visible_columns(&self) -> impl Iterator<Item = (ColumnId, &Column)> {
         let all = self.columns.iter().enumerate().skip(ColumnId::HIDDEN);
-        all.filter(|(place, _)| !self.is_companion(*place)).map(|(place, column)| (ColumnId(place as u8), column))
+        all.filter(|(place, _)| !self.is_hidden(*place)).map(|(place, column)| (ColumnId(place as u8), column))
     }
 
     /// Whether the column holds text or bytes that are no part of the primary key.

@@ -3,8 +3,8 @@
 //! The reasons given here end up in receipts, under the state root.
 
 use crate::{
-    Cell, Column, ColumnId, Condition, Derived, ErasableColumn, Expression, Reason, Rule, RuleKind, Table, Timestamp,
-    Type, Undefined, Value,
+    Cell, Column, ColumnId, Condition, Derived, ErasableColumn, Expression, Reason, Rule, RuleKind, Table, TableId,
+    Timestamp, Type, Undefined, Value,
     reason::{Columns, Constraint, Name},
     row::{self, Cells},
 };
@@ -160,4 +160,25 @@ pub fn with_time<'a>(row: &[Cell<'a>], now: Option<Timestamp>) -> Cells<'a> {
     row.resize(ColumnId::NOW.index(), Cell::Null);
     row.push(now.map_or(Cell::Null, |now| Cell::Int(now.int())));
     row
+}
+
+/// A dropped table takes no rows, though its text can still be erased.
+pub fn is_not_dropped(id: TableId, table: &Table) -> Result<(), Reason> {
+    if table.is_dropped() { Err(Reason::UnknownTable { number: id.0 }) } else { Ok(()) }
+}
+
+/// A dropped column keeps its values, and has its default in new rows. `set` lists the columns of an UPDATE, and is `None` for an INSERT.
+pub fn gives_no_dropped_column(
+    table: &Table,
+    set: Option<&[(ColumnId, Expression)]>,
+    rows: &[Cells],
+) -> Result<(), Reason> {
+    let is_given = |&id: &ColumnId| match set {
+        Some(set) => set.iter().any(|(column, _)| *column == id),
+        None => rows.iter().any(|row| row::cell(row, id) != table.columns[id.index()].default.cell()),
+    };
+    match table.dropped_columns().find(is_given) {
+        Some(column) => Err(Reason::UnsettableColumn { table: Name::new(&table.name), number: column.0 }),
+        None => Ok(()),
+    }
 }

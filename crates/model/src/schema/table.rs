@@ -49,6 +49,9 @@ pub struct Column {
     pub kind: Type,
     pub nullable: bool,
     pub default: Value,
+    /// What the rows from before the column was added hold in it. See [`crate::row`]. It is encoded in the catalogue's trailer.
+    #[borsh(skip)]
+    pub fill: Value,
 }
 
 /// Two tries that hold whole rows in one order: one for the live rows, one for their old versions.
@@ -123,7 +126,7 @@ pub enum RuleKind {
 
 impl Column {
     pub fn required(name: &str, kind: Type) -> Self {
-        Self { name: name.into(), kind, nullable: false, default: Value::Null }
+        Self { name: name.into(), kind, nullable: false, default: Value::Null, fill: Value::Null }
     }
 
     pub fn optional(name: &str, kind: Type) -> Self {
@@ -161,7 +164,11 @@ impl Table {
         assert!(self.indexes.is_empty(), "the primary key comes before other indexes");
         self.primary_key = columns.to_vec();
         columns.iter().for_each(|column| self.columns[column.index()].nullable = false);
-        self.add_index(&format!("{}_pkey", self.name), &[], included);
+        self.add_index(&Self::name_of_primary_index(&self.name), &[], included);
+    }
+
+    pub fn name_of_primary_index(table: &str) -> String {
+        format!("{table}_pkey")
     }
 
     /// `summarised` lists the columns that `key` mentions, and any others to keep bounds and sums of.
@@ -239,11 +246,14 @@ impl Table {
 
     /// Whether the tries that were made for the `old` table mean the same under this one. Names and roles have no part in that.
     pub fn extends(&self, old: &Self) -> bool {
-        let is_same_column =
-            |(new, old): (&Column, &Column)| new.kind.extends(&old.kind) && new.nullable == old.nullable;
+        let is_same_column = |(id, (new, old)): (u8, (&Column, &Column))| {
+            (new.kind.extends(&old.kind) || new.kind.widens(&old.kind))
+                && (new.nullable == old.nullable || new.nullable && self.relying_on_not_null(ColumnId(id)).is_none())
+                && new.fill == old.fill
+        };
         self.primary_key == old.primary_key
             && self.columns.len() >= old.columns.len()
-            && self.columns.iter().zip(&old.columns).all(is_same_column)
+            && (0..).zip(self.columns.iter().zip(&old.columns)).all(is_same_column)
             && self.indexes.len() >= old.indexes.len()
             && self.indexes.iter().zip(&old.indexes).all(|(new, old)| new.succeeds(old))
     }
@@ -308,6 +318,11 @@ impl Table {
 }
 
 impl RuleKind {
+    /// What `SET NOT NULL` adds to a table.
+    pub fn not_null(column: ColumnId) -> Self {
+        Self::Check(Condition::Not(Condition::IsNull(column).into()))
+    }
+
     /// If the rule needs an index, the columns that it must start with and those that it must summarise.
     pub fn index_columns(&self, table: &Table) -> Option<(Vec<ColumnId>, Vec<ColumnId>)> {
         match self {
@@ -432,7 +447,7 @@ impl Index {
     fn succeeds(&self, old: &Self) -> bool {
         let may_follow =
             self.state == old.state || old.state == IndexState::Building || self.state == IndexState::Dropped;
-        may_follow && *self == Self { state: self.state, ..old.clone() }
+        may_follow && *self == Self { state: self.state, name: self.name.clone(), ..old.clone() }
     }
 
     /// The declared parts of the key. `None` if this build does not understand them.

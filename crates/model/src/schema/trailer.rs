@@ -3,7 +3,10 @@
 //! The trailer lists the indexes of all tables in the order in which they were created. Entry n owns tries 2n and 2n + 1.
 //! Entries are only ever appended, and a dropped index keeps its own, so a number never changes and is never reused.
 
-use crate::{ColumnId, Condition, Index, IndexState, Malformed, Role, Rule, Rules, Table, TableId, wire::Reader};
+use crate::{
+    Column, ColumnId, Condition, Index, IndexState, Malformed, Role, Rule, Rules, Table, TableId, Value,
+    wire::{self, Reader},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A table, and a place among its indexes.
@@ -31,11 +34,13 @@ enum Attribute {
     Roles(Vec<(Option<ColumnId>, Role)>) = 80,
     /// The encoded totals of a materialized view, which is never a primary index.
     View(Vec<u8>) = 144,
+    /// The encoded [`Column::fill`] of each of the table's columns, if any is not NULL. Only a primary index has this.
+    Fills(Vec<u8>) = 184,
 }
 
 pub fn entries(tables: &[Table], creation_order: &[IndexId]) -> Vec<Entry> {
     let entry = |&(table, index): &IndexId| {
-        let Table { indexes, unchecked_rules, roles, .. } = &tables[usize::from(table.0)];
+        let Table { columns, indexes, unchecked_rules, roles, .. } = &tables[usize::from(table.0)];
         let Index { state, condition, view, .. } = &indexes[usize::from(index)];
         let mut attributes = Vec::from_iter(condition.clone().map(Attribute::Condition));
         if index == 0 && !unchecked_rules.is_empty() {
@@ -45,6 +50,9 @@ pub fn entries(tables: &[Table], creation_order: &[IndexId]) -> Vec<Entry> {
             attributes.push(Attribute::Roles(roles.clone()));
         }
         attributes.extend(view.clone().map(Attribute::View));
+        if index == 0 && columns.iter().any(|column| column.fill != Value::Null) {
+            attributes.push(Attribute::Fills(wire::encode(&Vec::from_iter(columns.iter().map(|column| &column.fill)))));
+        }
         Entry { table, index, state: *state, attributes }
     };
     creation_order.iter().map(entry).collect()
@@ -86,6 +94,9 @@ pub fn read(
                 Attribute::Roles(read) if is_for_table && rules.has_permanent_ids && !read.is_empty() => {
                     table.roles = read
                 }
+                Attribute::Fills(read) if entry.index == 0 && rules.has_alterations => {
+                    read_fills(&read, &mut table.columns).ok_or(UNSOUND)?
+                }
                 _ => return Err(UNSOUND),
             }
         }
@@ -99,4 +110,13 @@ pub fn read(
         *place = (entry.table, entry.index);
     }
     Ok(())
+}
+
+fn read_fills(bytes: &[u8], columns: &mut [Column]) -> Option<()> {
+    let mut reader = Reader(bytes);
+    reader.get::<u32>("fills").ok().filter(|&count| count as usize == columns.len())?;
+    for column in columns {
+        column.fill = reader.get("fills").ok().filter(|fill: &Value| column.kind.admits(fill.cell()))?;
+    }
+    reader.finish().ok()
 }

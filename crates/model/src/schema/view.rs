@@ -166,3 +166,32 @@ impl Catalogue {
         Some((id, table, names))
     }
 }
+
+/// Something that a view may read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dependency {
+    Table(TableId),
+    Column(TableId, ColumnId),
+    View(ViewId),
+}
+
+impl Catalogue {
+    /// This catalogue with views that have lost their way to something, which must have been dropped if it is a column. A view
+    /// depends on it just if its query then fails, or has another plan.
+    #[must_use]
+    pub fn with_views_unbound_from(&self, dependency: Dependency) -> Self {
+        let mut annotations = self.annotations().clone();
+        for view in &mut annotations.views {
+            let Some(mut binding) = view.binding() else { continue };
+            binding.sources.retain_mut(|(_, referent)| match referent {
+                Referent::Table { id, former_names, .. } => {
+                    former_names.retain(|&(column, _)| dependency != Dependency::Column(*id, column));
+                    dependency != Dependency::Table(*id)
+                }
+                Referent::View(id) => dependency != Dependency::View(*id),
+            });
+            view.binding = Some(wire::encode(&binding));
+        }
+        self.clone().with_annotations(annotations)
+    }
+}

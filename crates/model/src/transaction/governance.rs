@@ -113,6 +113,7 @@ impl Change {
             SchemaEdit::CreateMaterializedView { .. } | SchemaEdit::DropMaterializedView { .. } => {
                 !rules.has_materialized_views
             }
+            SchemaEdit::Alter(_) | SchemaEdit::NextStage => !rules.has_alterations,
             _ => false,
         })
     }

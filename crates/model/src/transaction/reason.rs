@@ -223,6 +223,9 @@ pub enum Reason {
     #[error("the site of the server {key} has changed since this was proposed; propose it again")]
     SiteHasChanged { key: PublicKey } = 137,
 
+    #[error("{table} has been altered since the transaction was written; begin it again")]
+    TableAltered { table: Name } = 184,
+
     #[error("{table}.{column} is not declared ERASABLE, so only a proposal can erase it")]
     NotErasable { table: Name, column: Name } = 224,
     /// `opens_at` is in seconds since 1970.

@@ -63,7 +63,7 @@ impl KeyScope {
             Statement::Upsert(upsert) if upsert.set.is_empty() => (&[WriteKind::Insert], upsert.table),
             Statement::Upsert(upsert) => (&[WriteKind::Insert, WriteKind::Update], upsert.table),
             Statement::Erase(erasure) => (&[WriteKind::Erase], erasure.table),
-            Statement::Guard(_) => return None,
+            Statement::Guard(_) | Statement::PlannedAt(_) => return None,
             _ => return Some(Reason::StatementOutOfScope),
         };
         let is_covered =

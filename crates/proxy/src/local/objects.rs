@@ -79,7 +79,7 @@ impl<'a> Objects<'a> {
     pub fn new(catalogue: &'a Catalogue) -> Self {
         let mut objects = Self { annotations: Some(catalogue.annotations()), ..Self::default() };
         objects.tables = catalogue.tables().iter().map(|table| (objects.next_oid(), table)).collect();
-        for table in objects.tables.clone() {
+        for table in objects.tables.clone().into_iter().filter(|(_, table)| !table.is_dropped()) {
             objects.add_indexes(table);
             objects.add_constraints(table);
             for column in table.1.declared() {
@@ -91,6 +91,7 @@ impl<'a> Objects<'a> {
                 }
             }
         }
+        objects.tables.retain(|(_, table)| !table.is_dropped());
         catalogue.annotations().listed_views().for_each(|view| objects.add_view(view, catalogue));
         objects
     }
@@ -107,7 +108,7 @@ impl<'a> Objects<'a> {
         let Ok(Command::Select(plan)) = troth_sql::parse(&sql, &[], catalogue) else { return };
         let column = |Heading { name, kind }: &Heading| {
             let kind = if let Kind::Of(kind) = kind { kind.clone() } else { Type::Text { chars_max: None } };
-            Column { name: name.clone(), kind, nullable: true, default: troth_model::Value::Null }
+            Column::optional(name, kind)
         };
         let hidden = catalogue.tables()[0].columns[..ColumnId::HIDDEN].iter().cloned();
         let columns = hidden.chain(plan.headings.iter().map(column)).collect();

@@ -3,8 +3,8 @@
 use troth_model::{Catalogue, ColumnId, Erasure, Rules, Table, Type};
 
 use super::value::Typed;
-use super::write::writable;
-use super::{Binder, find_columns};
+use super::write::of_members;
+use super::{Binder, find_column};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{Erase, Expr, Form, Name};
 use crate::{Formula, Kind};
@@ -12,8 +12,8 @@ use crate::{Formula, Kind};
 impl<'a> Binder<'a> {
     pub(super) fn erase(mut self, written: &Erase, catalogue: &'a Catalogue, is_proposed: bool) -> Checked<Erasure> {
         require_erasure(catalogue.rules(), written.table.span)?;
-        let (id, table) = writable(catalogue, &written.table)?;
-        let mut columns = find_columns(table, &written.columns)?;
+        let (id, table) = of_members(catalogue, &written.table)?;
+        let mut columns = written.columns.iter().map(|name| find_erased(table, name)).collect::<Checked<Vec<_>>>()?;
         let mut named = columns.iter().zip(&written.columns).filter(|_| !is_proposed);
         if let Some((_, name)) = named.find(|(column, _)| !table.is_erasable_by_owner(**column)) {
             let problem = format!("`{}` is not declared ERASABLE", name.text);
@@ -21,6 +21,7 @@ impl<'a> Binder<'a> {
             return Err(name.span.mistake(problem, "a proposal can erase any text").of(ErrorKind::UnknownColumn));
         }
         columns.sort_unstable();
+        columns.dedup();
         self.see(&table.name, table);
         let erasure = Erasure { table: id, columns, condition: self.filter(Some(&written.filter))? };
         if !erasure.names_no_text(table) {
@@ -66,6 +67,12 @@ impl<'a> Binder<'a> {
         let mut tables = self.tables_called(qualifier)?.iter();
         Ok(tables.find_map(|named| Some((named.table, named.table.column(&name.text)?, named.name.into()))))
     }
+}
+
+/// A column that an ERASE can name, which may have been dropped.
+pub fn find_erased(table: &Table, name: &Name) -> Checked<ColumnId> {
+    let dropped = table.dropped_columns().find(|id| table.columns[id.index()].name == name.text);
+    dropped.map_or_else(|| find_column(table, name), Ok)
 }
 
 pub fn require_erasure(rules: &Rules, span: Span) -> Checked<()> {

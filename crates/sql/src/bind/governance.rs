@@ -35,7 +35,7 @@ impl Binder<'_> {
                 let mut changes = others.clone();
                 let change = schema_change(schema, catalogue, self.zone, *span)?;
                 changes.extend((!change.edits.is_empty()).then_some(Change::Schema(change)));
-                for erasure in &schema.erasures {
+                for erasure in &schema.first.erasures {
                     let binder = Binder { parameters: &[], ..self.blank() };
                     changes.push(Change::Erase(binder.erase(erasure, catalogue, true)?));
                 }

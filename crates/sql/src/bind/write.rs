@@ -246,6 +246,12 @@ pub(super) fn check_width(insert: &Insert, table: &Table, values: usize, first: 
 }
 
 pub(super) fn writable<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
+    let (id, table) = of_members(catalogue, name)?;
+    super::refuse_dropped(table, name).map(|()| (id, table))
+}
+
+/// A table that the members have declared, even if they have dropped it since.
+pub(super) fn of_members<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
     let (id, table) = find_stored_table(catalogue, name)?;
     if table.rules.iter().any(|rule| rule.kind == RuleKind::System) {
         return Err(name

@@ -2,20 +2,17 @@
 
 use troth_model::{ReferentialAction, ReferentialActions};
 use winnow::Parser;
-use winnow::combinator::{alt, not, opt, preceded, repeat};
+use winnow::combinator::{alt, opt, preceded, repeat};
 
 use super::erasure::set_erasable;
 use super::expression::{sum, type_name, value};
 use super::query::{order, query};
 use super::token::Kind;
 use super::{
-    Input, Parsed, Stop, bracketed, column_name, column_names, eat, label, list, name, need, next, of_kind, since,
-    symbol, table_name,
+    Input, Parsed, bracketed, column_name, column_names, eat, label, list, name, need, next, of_kind, since, symbol,
+    table_name,
 };
-use crate::syntax::{
-    AddColumn, AddLabel, AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition,
-    DropConstraint, DropIndex, Expr, Name, Rule, SchemaStatements,
-};
+use crate::syntax::{AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, Expr, Name, Rule};
 
 pub fn definition(input: &mut Input) -> Parsed<Definition> {
     let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration, view, materialized_view));
@@ -27,73 +24,9 @@ pub fn definition(input: &mut Input) -> Parsed<Definition> {
     .parse_next(input)
 }
 
-/// One statement about the schema in a proposal, which is added to `statements`.
-pub fn proposed(input: &mut Input, statements: &mut SchemaStatements) -> Parsed<()> {
-    if let Some(table) = opt(preceded(("alter", "table", opt("only")), table_name)).parse_next(input)? {
-        alteration(input, &table, statements)?;
-        while eat(input, ",") {
-            alteration(input, &table, statements)?;
-        }
-    } else if opt::<_, _, Stop, _>(("drop", "index", opt("concurrently"))).parse_next(input)?.is_some() {
-        statements.dropped_indexes.extend(dropped(input, "an index's name")?);
-    } else if opt::<_, _, Stop, _>(("drop", "materialized", symbol("VIEW"))).parse_next(input)?.is_some() {
-        statements.dropped_views.extend(dropped(input, "a view's name")?);
-    } else if opt::<_, _, Stop, _>(("alter", "type")).parse_next(input)?.is_some() {
-        statements.added_labels.push(added_label(input)?);
-    } else {
-        statements.definitions.push(definition(input)?);
-    }
-    Ok(())
-}
-
-/// What follows DROP INDEX or DROP MATERIALIZED VIEW.
-fn dropped(input: &mut Input, what: &'static str) -> Parsed<Vec<DropIndex>> {
-    let if_exists = opt(("if", symbol("EXISTS"))).parse_next(input)?.is_some();
-    let names = list(preceded(opt(super::schema), need(name, what))).parse_next(input)?;
-    Ok(names.into_iter().map(|name| DropIndex { name, if_exists }).collect())
-}
-
-/// What follows ALTER TYPE.
-fn added_label(input: &mut Input) -> Parsed<AddLabel> {
-    let add_value = need(("add", "value"), "ADD VALUE: no label can be dropped or renamed");
-    let (enumeration, _, if_not_exists, label) =
-        (table_name, add_value, if_not_exists, quoted_label).parse_next(input)?;
-    let (before, after) =
-        (opt(preceded("before", quoted_label)), opt(preceded("after", quoted_label))).parse_next(input)?;
-    Ok(AddLabel { enumeration, if_not_exists, label, before, after })
-}
-
-fn quoted_label(input: &mut Input) -> Parsed<Name> {
+pub fn quoted_label(input: &mut Input) -> Parsed<Name> {
     let label = need(of_kind(Kind::Text), "a label in single quotes").parse_next(input)?;
     Ok(Name { text: label.unquoted(), span: label.span })
-}
-
-/// One action of an ALTER TABLE in a proposal.
-fn alteration(input: &mut Input, table: &Name, statements: &mut SchemaStatements) -> Parsed<()> {
-    let table = table.clone();
-    let added_column = ("add", not(("owned", "by")), opt("column"), if_not_exists, name);
-    let required_column = ("alter", opt("column"), name, "set", "not", symbol("NULL"));
-    if opt::<_, _, Stop, _>(("drop", "constraint")).parse_next(input)?.is_some() {
-        let if_exists = opt(("if", symbol("EXISTS"))).parse_next(input)?.is_some();
-        let name = need(name, "the constraint's name").parse_next(input)?;
-        statements.dropped_constraints.push(DropConstraint { table, name, if_exists });
-    } else if *next(input) == "drop" || *next(input) == "rename" {
-        let mistake =
-            next(input).span.mistake("no table or column can be dropped or renamed", "add a column, or a table");
-        return Err(mistake.of(crate::ErrorKind::Unsupported).into());
-    } else if let Some((_, (), _, if_not_exists, name)) = opt(added_column).parse_next(input)? {
-        let of_type = type_name(input)?;
-        let constraints = repeat(0.., |input: &mut Input| constraint(input, Some(&name))).parse_next(input)?;
-        let column = ColumnDefinition { name, of_type };
-        statements.added_columns.push(AddColumn { table, if_not_exists, column, constraints });
-    } else if let Some((column, is_salted)) = opt(set_erasable).parse_next(input)? {
-        statements.erasable_columns.push((table, column, is_salted));
-    } else if let Some((_, _, column, ..)) = opt(required_column).parse_next(input)? {
-        statements.required_columns.push((table, column));
-    } else {
-        statements.definitions.push(Definition::Alter(AlterTable { name: table, constraints: vec![action(input)?] }));
-    }
-    Ok(())
 }
 
 fn alter(input: &mut Input) -> Parsed<AlterTable> {
@@ -102,7 +35,7 @@ fn alter(input: &mut Input) -> Parsed<AlterTable> {
 }
 
 /// One action of an ALTER TABLE that a schema file can have too.
-fn action(input: &mut Input) -> Parsed<Constraint> {
+pub fn action(input: &mut Input) -> Parsed<Constraint> {
     let constraint = |input: &mut Input| constraint(input, None);
     let added =
         preceded(symbol("ADD"), need(constraint, "a constraint; a column needs ADD COLUMN in a statement of its own"));
@@ -155,7 +88,7 @@ fn enumeration(input: &mut Input) -> Parsed<Definition> {
     Ok(Definition::Enumeration { name, labels: preceded((symbol("AS"), symbol("ENUM")), labels).parse_next(input)? })
 }
 
-fn view(input: &mut Input) -> Parsed<Definition> {
+pub fn view(input: &mut Input) -> Parsed<Definition> {
     let (_, name, (), query) = ("view", table_name, symbol("AS"), need(query, "SELECT")).parse_next(input)?;
     Ok(Definition::View { name, query: query.span })
 }
@@ -203,7 +136,7 @@ fn table(input: &mut Input) -> Parsed<CreateTable> {
 }
 
 /// A constraint beside a column, or one that stands alone.
-fn constraint(input: &mut Input, beside: Option<&Name>) -> Parsed<Constraint> {
+pub fn constraint(input: &mut Input, beside: Option<&Name>) -> Parsed<Constraint> {
     let start = next(input).span;
     let name = opt(preceded("constraint", need(name, "the constraint's name"))).parse_next(input)?;
     let rule = |input: &mut Input| match beside {
@@ -304,6 +237,6 @@ fn include(input: &mut Input) -> Parsed<Vec<Name>> {
     Ok(opt(preceded("include", need(column_names, "columns, in brackets"))).parse_next(input)?.unwrap_or_default())
 }
 
-fn if_not_exists(input: &mut Input) -> Parsed<bool> {
+pub fn if_not_exists(input: &mut Input) -> Parsed<bool> {
     Ok(opt(("if", "not", symbol("EXISTS"))).parse_next(input)?.is_some())
 }

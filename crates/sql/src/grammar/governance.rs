@@ -9,11 +9,11 @@ use winnow::combinator::{alt, opt, peek, preceded};
 
 use super::expression::sum;
 use super::token::Kind;
-use super::{Input, Parsed, Stop, definition, eat, list, need, next, of_kind, script, since, symbol, whole};
+use super::{Input, Parsed, Stop, alteration, eat, list, need, next, of_kind, script, since, symbol, whole};
 use crate::error::ErrorKind;
-use crate::syntax::{Governance, SchemaStatements};
+use crate::syntax::{Governance, SchemaScript};
 
-const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, ALTER SERVER, SET RULES, SET NOTICE, SET CAPACITY, SET WITNESSES, DROP WITNESSES, ERASE, CREATE TABLE, ALTER TABLE, ALTER TYPE, CREATE INDEX, DROP INDEX, CREATE MATERIALIZED VIEW or DROP MATERIALIZED VIEW";
+const CHANGES: &str = "ADD MEMBER, DROP MEMBER, ALTER MEMBER, ADD SERVER, DROP SERVER, ALTER SERVER, SET RULES, SET NOTICE, SET CAPACITY, SET WITNESSES, DROP WITNESSES, ERASE, ALTER TABLE, ALTER TYPE, COMMENT ON, or CREATE or DROP with TABLE, INDEX, VIEW or MATERIALIZED VIEW";
 
 pub fn governance(input: &mut Input) -> Parsed<Governance> {
     let start = next(input).span;
@@ -39,10 +39,10 @@ pub fn revoked_vote(input: &mut Input) -> Parsed<Governance> {
     Ok(Governance::RevokeConsent { old, new })
 }
 
-fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
+fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaScript)> {
     let token = need(of_kind(Kind::DollarQuoted), "the changes, between `$$` and `$$`").parse_next(input)?;
     let (start, body) = token.between_dollar_quotes();
-    let mut schema = SchemaStatements { text: body.into(), ..SchemaStatements::default() };
+    let mut schema = SchemaScript { text: body.into(), ..SchemaScript::default() };
     let mut epoch = EpochChange::default();
     let others = whole(input.state.dialect, body, |input| {
         script(input, |input| change(input, &mut schema, &mut epoch), CHANGES)
@@ -51,32 +51,37 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaStatements)> {
     if others.iter().flatten().filter_map(Change::notice).count() > 1 {
         return Err(token.span.mistake("the proposal sets the notice twice", "keep one SET NOTICE").into());
     }
-    super::gather_primary_keys(&mut schema.definitions);
+    let stages = [&mut schema.first].into_iter().chain(schema.later.iter_mut().map(|(_, statements)| statements));
+    super::gather_primary_keys(stages.flat_map(|statements| &mut statements.definitions));
     let epoch = (epoch != EpochChange::default()).then_some(Change::Epoch(epoch));
     Ok((others.into_iter().flatten().chain(epoch).collect(), schema))
 }
 
 /// Returns a change of a member, the notice, the capacity, the witnesses or a site, or adds a statement to `schema` or to `epoch`.
-fn change(input: &mut Input, schema: &mut SchemaStatements, epoch: &mut EpochChange) -> Parsed<Option<Change>> {
+fn change(input: &mut Input, schema: &mut SchemaScript, epoch: &mut EpochChange) -> Parsed<Option<Change>> {
     let verb = *next(input);
     let unsupported = |problem, hint: &str| Err(verb.span.mistake(problem, hint).of(ErrorKind::Unsupported).into());
     let about_schema = alt((
         ("alter", alt(("table", "type"))),
-        ("drop", alt(("index", "materialized"))),
+        ("drop", alt(("table", "view", "index", "materialized"))),
+        ("comment", "on"),
         ("revoke", alt(("update", "delete"))),
-        ("create", alt(("table", "unique", "index", "type", "materialized"))),
+        ("create", alt(("table", "unique", "index", "type", "view", "or", "materialized"))),
     ));
     if let Some(change) = opt(alt((member, notice, capacity, witnesses))).parse_next(input)? {
         Ok(Some(change))
     } else if let Some(site) = opt(|input: &mut Input| servers_or_rules(input, epoch)).parse_next(input)? {
         Ok(site.map(Change::SetSite))
     } else if let Some(erasure) = opt(super::erasure::erase).parse_next(input)? {
-        schema.erasures.push(erasure);
+        if !schema.later.is_empty() {
+            return unsupported("an ERASE cannot follow a change to an existing table or view", "put it first");
+        }
+        schema.first.erasures.push(erasure);
         Ok(None)
     } else if opt::<_, _, Stop, _>(peek(about_schema)).parse_next(input)?.is_none() {
         unsupported("a proposal cannot do this", &format!("use {CHANGES}"))
     } else {
-        definition::proposed(input, schema).map(|()| None)
+        alteration::proposed(input, schema).map(|()| None)
     }
 }
 

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::syntax::{AlterTable, Constraint, CreateTable, Definition, Rule};
 
 /// `pg_dump` adds primary keys by ALTER TABLE, but a table cannot be made without one. So they move to its CREATE.
-pub fn gather_primary_keys(definitions: &mut [Definition]) {
+pub fn gather_primary_keys<'a>(definitions: impl IntoIterator<Item = &'a mut Definition>) {
+    let mut definitions = Vec::from_iter(definitions);
     let mut keys = BTreeMap::<String, Vec<Constraint>>::new();
     let created: BTreeSet<_> =
-        definitions.iter_mut().filter_map(as_table).map(|table| table.name.text.clone()).collect();
+        definitions.iter_mut().filter_map(|it| as_table(it)).map(|table| table.name.text.clone()).collect();
     for definition in definitions.iter_mut() {
         if let Definition::Alter(AlterTable { name, constraints }) = definition
             && created.contains(&name.text)
@@ -17,7 +18,7 @@ pub fn gather_primary_keys(definitions: &mut [Definition]) {
             keys.entry(name.text.clone()).or_default().extend(constraints.extract_if(.., is_key));
         }
     }
-    for table in definitions.iter_mut().filter_map(as_table) {
+    for table in definitions.iter_mut().filter_map(|it| as_table(it)) {
         table.constraints.extend(keys.remove(&table.name.text).unwrap_or_default());
     }
 }

@@ -8,8 +8,7 @@ use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{Definition, Name, Rule};
 
 impl Schema {
-    /// Applies what a `definition` in the schema file `text` does to views and comments. A proposal does nothing to those, so a
-    /// browser need not download this.
+    /// Applies what a `definition` in the schema file `text` does to views and comments.
     pub(super) fn annotate(&mut self, definition: &Definition, text: &str) -> Checked<()> {
         match definition {
             Definition::View { name, query } => self.create_view(name, text, *query),
@@ -66,7 +65,7 @@ impl Schema {
         }
     }
 
-    fn comment(&mut self, relation: &Name, column: Option<&Name>, text: Option<&str>) -> Checked<()> {
+    pub(super) fn comment(&mut self, relation: &Name, column: Option<&Name>, text: Option<&str>) -> Checked<()> {
         self.require_annotations(relation)?;
         match (self.annotations.view(&relation.text), column) {
             (Some(view), Some(column)) if !view.columns.contains(&column.text) => {

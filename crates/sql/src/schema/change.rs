@@ -1,40 +1,21 @@
-//! A proposal's statements about the schema, as typed edits of a running network's catalogue.
+//! The statements of a proposal that add to the schema, or take indexes and constraints from it, as typed edits.
 
 use troth_model::{
-    Catalogue, Column, Condition, IndexState, Proposal, Reason, RuleKind, SchemaChange, SchemaEdit, Table, TableId,
-    Type, keyless_reference, system,
+    Column, IndexState, Proposal, Reason, RuleKind, SchemaEdit, Table, TableId, Type, keyless_reference, system,
 };
 
+use super::proposal::Draft;
 use super::{Schema, fresh_name, is_named, refuse_system_name, table, taken};
-use crate::Zone;
 use crate::bind::{find_column, find_table};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{
     AddColumn, AddLabel, Constraint, Definition, DropConstraint, DropIndex, Form, Name, Rule, SchemaStatements,
 };
 
-/// `span` is that of the whole proposal.
-pub fn schema_change(
-    written: &SchemaStatements,
-    catalogue: &Catalogue,
-    zone: Zone,
-    span: Span,
-) -> Checked<SchemaChange> {
+/// Adds the stage that the `written` statements make to `draft`.
+pub(super) fn add_stage(draft: &mut Draft, written: &SchemaStatements) -> Checked<()> {
+    let (catalogue, mut schema, span) = (draft.catalogue.clone(), draft.schema(), draft.span);
     let old = catalogue.tables();
-    let columns = old.iter().flat_map(Table::declared);
-    let enumerations =
-        columns.map(|column| column.kind.clone()).filter(|kind| matches!(kind, Type::Enum { .. })).collect();
-    let mut schema = Schema {
-        rules: catalogue.rules(),
-        tables: old.to_vec(),
-        enumerations,
-        annotations: catalogue.annotations().clone(),
-        is_proposal: true,
-        zone,
-    };
-
-    // SQL makes no difference between the rules that are checked and those that are not yet.
-    schema.tables.iter_mut().for_each(|table| table.rules.append(&mut table.unchecked_rules));
 
     let mut edits = Vec::new();
     for label in &written.added_labels {
@@ -71,12 +52,6 @@ pub fn schema_change(
         edits.extend(schema.add_column(column, catalogue.find(&column.table.text).is_some())?);
     }
     for definition in of_old_tables {
-        if let Definition::Alter(alter) = definition
-            && let Some(retyped) = alter.constraints.iter().find(|one| matches!(one.rule, Rule::Type(..)))
-        {
-            let mistake = retyped.span.mistake("the type of an existing column cannot change", "add a CHECK instead");
-            return Err(mistake.of(ErrorKind::Unsupported));
-        }
         schema.define(definition)?;
     }
     for (table, column) in &written.required_columns {
@@ -86,32 +61,34 @@ pub fn schema_change(
 
     edits.extend(schema.allow_erasures(written)?);
     edits.extend(drops);
-    for ((id, kept), table) in (0..).map(TableId).zip(&kept).zip(&schema.tables) {
-        let (indexes, rules) = (&table.indexes[kept.indexes.len()..], &table.rules[kept.rules.len()..]);
-        edits.extend(indexes.iter().map(|index| SchemaEdit::CreateIndex { table: id, index: index.clone() }));
-        edits.extend(rules.iter().map(|rule| SchemaEdit::AddRule { table: id, rule: rule.clone() }));
-    }
+    edits.extend(schema.added_to(&kept));
     check_references(schema.tables.clone(), old, span)?;
-    let mut change = SchemaChange { base: catalogue.schema_hash(), edits };
-    let apply = |change: &SchemaChange| {
-        let refusal = |reason: Reason| span.mistake(reason.to_string(), "nothing was proposed");
-        change.apply(catalogue).map_err(|reason| refusal(reason).of(ErrorKind::InvalidArgument))
-    };
-    // Views come last, so that they can use all that the proposal adds.
-    let mut after = apply(&change)?;
+    draft.add(edits)?;
+    // Views come last, so that they can use all that the stage adds.
     for definition in &written.definitions {
         if let Definition::MaterializedView { name, if_not_exists, query } = definition
-            && !(*if_not_exists && after.annotations().view(&name.text).is_some())
+            && !(*if_not_exists && draft.catalogue.annotations().view(&name.text).is_some())
         {
-            let (table, view) = schema.declare_view(name, &written.text, *query, &after)?;
-            change.edits.push(SchemaEdit::CreateMaterializedView { table, view });
-            after = apply(&change)?;
+            let (table, view) = schema.declare_view(name, draft.text, *query, &draft.catalogue)?;
+            draft.extend_stage(SchemaEdit::CreateMaterializedView { table, view })?;
         }
     }
-    Ok(change)
+    draft.enumerations = schema.enumerations;
+    Ok(())
 }
 
 impl Schema {
+    /// The edits that give the `kept` tables the indexes and the constraints that they have gained here.
+    pub(super) fn added_to(&self, kept: &[Table]) -> Vec<SchemaEdit> {
+        let mut edits = Vec::new();
+        for ((id, kept), table) in (0..).map(TableId).zip(kept).zip(&self.tables) {
+            let (indexes, rules) = (&table.indexes[kept.indexes.len()..], &table.rules[kept.rules.len()..]);
+            edits.extend(indexes.iter().map(|index| SchemaEdit::CreateIndex { table: id, index: index.clone() }));
+            edits.extend(rules.iter().map(|rule| SchemaEdit::AddRule { table: id, rule: rule.clone() }));
+        }
+        edits
+    }
+
     fn add_label(&mut self, written: &AddLabel) -> Checked<Option<SchemaEdit>> {
         let AddLabel { enumeration: name, if_not_exists, label, before, after } = written;
         if Type::enumeration_in(&system::tables(), &name.text).is_some() {
@@ -150,13 +127,7 @@ impl Schema {
             rule => matches!(rule, Rule::Nullable(_, true)),
         };
         if let Some(constraint) = written.constraints.iter().find(|constraint| !is_allowed(constraint)) {
-            let problem = "an added column is NULL in every row, and can have neither a default nor NOT NULL";
-            let hint = if is_old_table {
-                "fill it first, and then propose SET NOT NULL"
-            } else {
-                "declare it in CREATE TABLE"
-            };
-            return Err(constraint.span.mistake(problem, hint).of(ErrorKind::Unsupported));
+            return Err(constraint.span.unsupported("an added column cannot have this", "declare it in CREATE TABLE"));
         }
         let column = Column::optional(&name.text, self.find_type(&written.column.of_type)?);
         let mut table = table.clone();
@@ -167,11 +138,11 @@ impl Schema {
     }
 
     /// `SET NOT NULL` becomes a CHECK, since the summaries that are stored depend on whether a column is nullable.
-    fn require_column(&mut self, table: &Name, name: &Name) -> Checked<()> {
+    pub(super) fn require_column(&mut self, table: &Name, name: &Name) -> Checked<()> {
         refuse_system_name(table)?;
         let (id, table) = find_table(&self.tables, table)?;
         let column = find_column(table, name)?;
-        let kind = RuleKind::Check(Condition::Not(Condition::IsNull(column).into()));
+        let kind = RuleKind::not_null(column);
         if table.columns[column.index()].nullable && table.rules.iter().all(|rule| rule.kind != kind) {
             let name =
                 fresh_name(table, &[column], "not_null", |name| table.rules.iter().any(|rule| rule.name == name));
@@ -218,7 +189,7 @@ impl Schema {
 }
 
 /// A foreign key can rely only on a UNIQUE that stays, and that the rows of the `old` tables are known to keep.
-fn check_references(mut tables: Vec<Table>, old: &[Table], span: Span) -> Checked<()> {
+pub(super) fn check_references(mut tables: Vec<Table>, old: &[Table], span: Span) -> Checked<()> {
     for (table, old) in tables.iter_mut().zip(old) {
         table.unchecked_rules = table.rules.extract_if(.., |rule| !old.rules.contains(rule)).collect();
     }

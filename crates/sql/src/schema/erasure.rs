@@ -3,7 +3,7 @@
 use troth_model::{ColumnId, Erasability, Rules, SchemaEdit, Table};
 
 use super::{Schema, refuse_system_name};
-use crate::bind::{find_column, find_table, require_erasure};
+use crate::bind::{find_erased, find_table, require_erasure};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{Name, SchemaStatements};
 
@@ -46,7 +46,7 @@ impl Schema {
 
 pub(super) fn allow(rules: &Rules, table: &mut Table, name: &Name, erasability: Erasability) -> Checked<ColumnId> {
     require_erasure(rules, name.span)?;
-    let column = find_column(table, name)?;
+    let column = find_erased(table, name)?;
     if !table.holds_free_text(column) {
         let problem = format!("`{}` can never be erased", name.text);
         let hint = "only text and bytes outside the primary key can, so that no amount, date, key or owner changes";

@@ -72,7 +72,7 @@ impl WritePlan {
         }
         let given = |row: &Row| -> Vec<usize> {
             let is_given = |&n: &usize| !is_computed[n] && !self.table.columns[n].is_placeholder(row[n].cell());
-            (ColumnId::HIDDEN..row.len()).filter(|&n| !self.table.is_companion(n)).filter(is_given).collect()
+            (ColumnId::HIDDEN..row.len()).filter(|&n| !self.table.is_hidden(n)).filter(is_given).collect()
         };
         let arbiters = self.on_conflict.iter().flat_map(|conflict| &conflict.arbiters);
         // Each way to recognise rows is a list of columns, with the places of the proposed rows that it applies to.

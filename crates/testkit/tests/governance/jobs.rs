@@ -55,7 +55,7 @@ impl Network {
         for (id, table) in (0..).map(TableId).zip(catalogue.tables()) {
             let rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
             for values in self.scanned(Scan { versions: Versions::All, rows, ..Scan::new(id, Condition::TRUE) }) {
-                builder.restore(id, &row::encode(&row::cells(&values))).unwrap();
+                builder.restore_cells(id, &row::cells(&values)).unwrap();
             }
         }
         builder.finish_as(self.chain.header(), &[]).unwrap();

@@ -1,5 +1,6 @@
 //! A network changes only by the agreement of over two thirds of its members.
 
+mod alterations;
 mod approvals;
 mod capacity;
 mod dropped_indexes;

@@ -229,8 +229,12 @@ fn a_hot_group_aborts_nothing_and_no_sum_can_be_filled_up() {
         let sql = format!("INSERT INTO gifts VALUES ({}, 'payment', 1, {party}, {})", 1000 + n, i64::MAX);
         let read = Range { table: gifts, condition: Condition::equal(id, (1000 + n).into()), last: None };
         let reads = Some(Reads { height, ranges: vec![read] });
-        let body =
-            troth_client::TransactionBody { stamped_at: None, reads, statements: network.chain.statements(&sql) };
+        let body = troth_client::TransactionBody {
+            stamped_at: None,
+            planned_at: None,
+            reads,
+            statements: network.chain.statements(&sql),
+        };
         network.chain.sign(&key(n as u8 % 40), body)
     }));
     assert_eq!(network.chain.commit(&block), []);

@@ -77,7 +77,12 @@ impl Forger {
     fn intent(&self) -> TransactionBody {
         let height = Height(self.0.pick(&[0, 1, 20, 100, 1 << 47, u64::MAX]));
         let reads = self.0.maybe(25, || Reads { height, ranges: self.0.several(0..=2, || self.range()) });
-        TransactionBody { stamped_at: None, reads, statements: self.0.several(0..=2, || self.statement()) }
+        TransactionBody {
+            stamped_at: None,
+            planned_at: None,
+            reads,
+            statements: self.0.several(0..=2, || self.statement()),
+        }
     }
 
     fn range(&self) -> Range {

@@ -14,7 +14,7 @@ use crate::{
 };
 use std::{cell::RefCell, thread::LocalKey};
 use troth_model::{
-    Layout, Malformed, Table,
+    Layout, Malformed, Table, Value,
     row::{self, Cells},
     seal::HASH_BYTES,
     wire::Reader,
@@ -23,7 +23,7 @@ use troth_model::{
 pub struct Summariser<'a> {
     layout: &'a Layout,
     table: &'a Table,
-    /// `None` if the layout summarises text or bytes.
+    /// `None` if the layout summarises text, bytes or a column with a fill.
     integer_columns: Option<RowColumns>,
     stack: Scratch<Stack>,
     /// The newest node's number of rows.
@@ -53,7 +53,8 @@ impl<'a> Summariser<'a> {
             integer_columns: integers::row_columns(
                 layout,
                 shape.table.columns.iter().map(|column| column.kind.holds_bytes()),
-            ),
+            )
+            .filter(|_| layout.slots.iter().all(|slot| shape.table.columns[slot.column.index()].fill == Value::Null)),
             stack: Scratch::default(),
             count: 0,
             encoded: Vec::new(),

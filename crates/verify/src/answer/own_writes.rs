@@ -227,6 +227,7 @@ fn run(table: &Table, statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Re
                 rows = run(table, upsert.resolved(has_conflict).as_slice(), rows)?;
             }
             Statement::Guard(_)
+            | Statement::PlannedAt(_)
             | Statement::ReserveIds { .. }
             | Statement::Authorise { .. }
             | Statement::Revoke { .. }

@@ -96,7 +96,7 @@ impl Original {
                 let mut cells = row::cells(values);
                 cells[ColumnId::SINCE.index()] = lowered(&values[ColumnId::SINCE.index()]).unwrap_or(Cell::Null);
                 cells[ColumnId::UNTIL.index()] = lowered(&values[ColumnId::UNTIL.index()]).unwrap_or(end);
-                genesis.restore(id, &row::encode(&cells)).map_err(Error::from)?;
+                genesis.restore_cells(id, &cells).map_err(Error::from)?;
                 on_row()
             })?;
         }

@@ -73,14 +73,14 @@ impl PastCatalogue {
 
     pub fn finish(self) -> Result<Catalogue, Error> {
         let mut enacted = Vec::new();
-        self.events.into_values().try_fold(self.first, |catalogue, event| match event {
+        self.events.into_iter().try_fold(self.first, |catalogue, ((height, _), event)| match event {
             Event::Rules(version) if version == catalogue.rules().version => Ok(catalogue),
             Event::Rules(version) => {
                 let rules = Rules::of_version(version).map_err(troth_node::Error::from)?;
                 catalogue.under_rules(rules, &enacted).map_err(|error| Error::Failed(error.to_string()))
             }
             Event::Enacted(change, notice) => {
-                let changed = change.as_ref().map(|change| change.apply(&catalogue)).transpose();
+                let changed = change.as_ref().map(|change| change.apply_at(&catalogue, height)).transpose();
                 let catalogue = changed.map_err(StateBuilderError::from)?.unwrap_or(catalogue);
                 enacted.extend(change);
                 Ok(notice.and_then(|seconds| Notice::add_table(&catalogue, seconds)).unwrap_or(catalogue))

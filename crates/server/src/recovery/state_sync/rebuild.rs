@@ -256,5 +256,5 @@ pub fn whole_tables(catalogue: &Catalogue) -> Vec<Scan> {
 }
 
 fn restore(genesis: &mut StateBuilder, table: TableId, page: &Piece) -> Result<(), Error> {
-    Ok(page.rows.iter().try_for_each(|values| genesis.restore(table, &row::encode(&row::cells(values))))?)
+    Ok(page.rows.iter().try_for_each(|values| genesis.restore_cells(table, &row::cells(values)))?)
 }

@@ -259,7 +259,8 @@ impl Fetcher<'_> {
     /// Those of `rows` that the damaged segment held, encoded.
     fn lost_among(&self, rows: &[Vec<Value>], damage: &Damage) -> Vec<Vec<u8>> {
         let (repair, rows) = (self.repair.lock(), rows.iter().map(|values| row::cells(values)));
-        rows.filter(|row| repair.is_lost(damage, row)).map(|row| row::encode(&row)).collect()
+        let table = &self.catalogue.tables()[usize::from(damage.scan.table.0)];
+        rows.filter(|row| repair.is_lost(damage, row)).map(|row| row::encode_in(table, &row)).collect()
     }
 
     /// What one peer says that the lost rows are.

@@ -203,7 +203,9 @@ impl<'a> Binder<'a> {
         let columns =
             source.slots.clone().zip(&table.columns).zip(names).enumerate().map(|(n, ((slot, column), name))| {
                 let (formula, kind) = column_value(slot, &column.kind);
-                let is_hidden = n < ColumnId::HIDDEN || table.is_companion(n);
+                // A view goes on seeing a column that is dropped later, which it knows by an earlier name.
+                let is_hidden =
+                    n < ColumnId::HIDDEN || table.is_companion(n) || table.is_hidden(n) && name == column.name;
                 (Heading { name, kind }, formula, if is_hidden { Reach::ByName } else { Reach::Full })
             });
         let first = self.nesting().scope.columns.len();

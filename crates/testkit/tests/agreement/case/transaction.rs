@@ -61,7 +61,10 @@ impl Case {
         let (before, reads) = self.read(plan, &[])?;
         self.commit_a_block();
         let is_changed = self.read(plan, &[])?.0 != before;
-        let ending = self.ending(0, TransactionBody { stamped_at: None, reads: Some(reads), statements: Vec::new() });
+        let ending = self.ending(
+            0,
+            TransactionBody { stamped_at: None, planned_at: None, reads: Some(reads), statements: Vec::new() },
+        );
         assert!(!is_changed || ending != Ending::Committed, "the answer changed, and its ranges missed that");
         Some(is_changed)
     }
