@@ -11,12 +11,13 @@ mod quotas;
 
 pub(crate) use parties::public_key;
 
-use crate::{Interrupt, files, lab, show};
+use crate::{Interrupt, files, lab, proxy, show};
 use anyhow::{Context, Result, anyhow, ensure};
 use load::{Load, Options};
 use local::{Cluster, PEER_PORT_OFFSET};
 use std::{
     io::{self, Write},
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::ExitCode,
     thread,
@@ -79,6 +80,12 @@ enum Command {
 struct Up {
     /// Where the network keeps everything
     dir: PathBuf,
+    /// For developing an application: one server, one member, no tables, and a proxy that runs CREATE, ALTER and DROP at once
+    #[arg(long)]
+    dev: bool,
+    /// Where the proxy of --dev listens
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:5433", value_parser = proxy::loopback, requires = "dev")]
+    listen: SocketAddr,
     /// How many servers [default: 12]
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
@@ -179,25 +186,22 @@ pub fn run(args: Args, start_liars: Option<StartLiars>) -> Result<ExitCode> {
 }
 
 fn up(
-    Up { dir, servers, mirrors, port, tls, liars, contents }: &Up,
+    Up { dir, dev, listen, servers, mirrors, port, tls, liars, contents }: &Up,
     start_liars: Option<StartLiars>,
     interrupt: &Interrupt,
 ) -> Result<()> {
     let network_file = dir.join("network.json");
     if !network_file.exists() {
-        let (voters, mirrors) =
-            local::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), mirrors.unwrap_or(0))?;
-        let notice = contents.notice.unwrap_or(publish::LOCAL_NOTICE_SECONDS);
+        let (voters, mirrors) = local::loopback_with_mirrors(
+            port.unwrap_or(PORT),
+            servers.unwrap_or(if *dev { 1 } else { SERVERS }),
+            mirrors.unwrap_or(0),
+        )?;
+        let notice = contents.notice.unwrap_or(if *dev { 0 } else { publish::LOCAL_NOTICE_SECONDS });
         let mut publishers = publish::loopback(port.unwrap_or(PORT), voters.len() + mirrors.len() + liars.len());
         publishers.retain(|_| notice > 0);
-        found(
-            dir,
-            voters,
-            &Extras { mirrors, tls: *tls, publishers, ..Extras::default() },
-            contents,
-            notice,
-            interrupt,
-        )?;
+        let extras = Extras { mirrors, tls: *tls, publishers, ..Extras::default() };
+        found(dir, voters, &extras, contents, notice, *dev, interrupt)?;
     } else if servers.or(*mirrors).is_some()
         || port.is_some()
         || *tls
@@ -224,6 +228,11 @@ fn up(
     let _publisher = publish::Running::local(dir).inspect_err(|error| {
         show::complain("warning", &format!("there is no publisher, so new clients ask every server: {error:#}"))
     });
+    if *dev {
+        let address =
+            proxy::start(network_file, &dir.join("proxy"), &dir.join(format!("keys/{MEMBER_NAME}-0.key")), *listen)?;
+        servers += &format!(" and a proxy at postgresql://{address}/troth");
+    }
     writeln!(io::stdout(), "ready: {servers}; try `troth sql --network {}`", network_file.display())?;
 
     while !interrupt.happened() {
@@ -252,7 +261,7 @@ fn init(
     let witnesses = WitnessList::widest(witnesses, servers.len());
     let (servers, sites) = servers.into_iter().unzip();
     let extras = Extras { mirrors: Vec::new(), tls, publishers, sites, witnesses };
-    let network = found(&dir, servers, &extras, &contents, notice, interrupt)?;
+    let network = found(&dir, servers, &extras, &contents, notice, false, interrupt)?;
     warn_of_sites(&extras.sites);
     state_bound(&extras.witnesses, extras.sites.len());
     describe(&dir, &network)
@@ -304,10 +313,15 @@ fn found(
     extras: &Extras,
     contents: &Contents,
     notice: u16,
+    is_dev: bool,
     interrupt: &Interrupt,
 ) -> Result<Network> {
-    let catalogue = with_notice(contents.catalogue(Rules::NEWEST)?, notice)?;
-    let members = contents.source.members()?.unwrap_or(MEMBERS);
+    let catalogue = match is_dev && contents.schema.is_empty() {
+        true => Schema::new().finish().with_quotas_and_governance(),
+        false => contents.catalogue(Rules::NEWEST)?,
+    };
+    let catalogue = with_notice(catalogue, notice)?;
+    let members = contents.source.members()?.unwrap_or(if is_dev { 1 } else { MEMBERS });
     let member_name = MEMBER_NAME.into();
     let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
     troth_server::found_with(dir, plan, extras, contents.first_rows(&catalogue, members.into(), interrupt)?)
@@ -350,7 +364,7 @@ impl Contents {
         warnings.iter().for_each(|warning| show::note(&format!("Warning: {warning}")));
         if !warnings.is_empty() {
             show::note(
-                "examples/openhand/safeguards.sql shows these cures. Adding one later takes a proposal, and a column's type cannot change.",
+                "examples/openhand/safeguards.sql shows these cures. Adding one later takes a proposal, and a column can only become wider.",
             );
         }
         let catalogue = catalogue.with_quotas_and_governance();

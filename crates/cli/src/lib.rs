@@ -14,6 +14,7 @@ mod outcome;
 mod proposal;
 mod proxy;
 mod replicate;
+mod schema;
 mod serve;
 mod size;
 mod sql;
@@ -61,6 +62,8 @@ enum Command {
     Key(key::Args),
     /// List, read or sign proposals to change the network
     Proposal(proposal::Args),
+    /// Turn the schema that you want into a proposal
+    Schema(schema::Args),
     /// Build the indexes and check the constraints that proposals have added
     Job(job::Args),
     /// Send a CSV file or a workbook to a running network. It can be interrupted, and run again
@@ -116,6 +119,7 @@ pub fn main() -> ExitCode {
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),
         Command::Proposal(args) => proposal::run(args),
+        Command::Schema(args) => schema::run(args),
         Command::Job(args) => job::run(args),
         Command::Header(args) => header::run(args),
         Command::Import(args) => troth_import::run(args),

@@ -2,11 +2,13 @@
 
 use crate::{connect, files, show};
 use anyhow::{Context, Result};
+use clap::{Args as _, FromArgMatches};
 use std::{
     io::{self, Write},
     net::{SocketAddr, TcpListener, ToSocketAddrs},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
+    thread,
 };
 use troth_client::Limits;
 
@@ -32,6 +34,23 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let (address, serve) = bind(&args)?;
+    writeln!(io::stdout(), "ready: psql postgresql://{address}/troth")?;
+    serve()
+}
+
+/// Runs a proxy on a thread of its own for as long as this process lives, and returns its address.
+pub fn start(network: &Path, home: &Path, key: &Path, listen: SocketAddr) -> Result<SocketAddr> {
+    let paths = [("--network", network), ("--home", home), ("--key", key)];
+    let words = paths.into_iter().flat_map(|(option, path)| [option.as_ref(), path.as_os_str()]);
+    let matches = Args::augment_args(clap::Command::new("proxy").no_binary_name(true)).try_get_matches_from(words)?;
+    let (address, serve) = bind(&Args { listen, ..Args::from_arg_matches(&matches)? })?;
+    thread::spawn(serve);
+    Ok(address)
+}
+
+/// Returns the address that it listens on, and the function that serves there for ever.
+fn bind(args: &Args) -> Result<(SocketAddr, impl FnOnce() -> Result<ExitCode> + use<>)> {
     let light_client = args.connect.light_client(Limits { strict: args.strict, ..Limits::default() })?;
     let key = args.key.as_deref().map(files::key).transpose()?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -39,12 +58,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if key.is_some() {
         show::note("Any program that this user runs can write with the key, through this port.");
     }
-    writeln!(io::stdout(), "ready: psql postgresql://{}/troth", listener.local_addr()?)?;
-
-    troth_proxy::serve(listener, light_client, key, runtime, show::note)
+    Ok((listener.local_addr()?, move || troth_proxy::serve(listener, light_client, key, runtime, show::note)))
 }
 
-fn loopback(text: &str) -> Result<SocketAddr, String> {
+pub fn loopback(text: &str) -> Result<SocketAddr, String> {
     let mut addresses: Vec<_> =
         text.to_socket_addrs().map_err(|_| "write an address such as 127.0.0.1:5433")?.collect();
     addresses.sort();

@@ -33,8 +33,8 @@ pub use progress::Progress;
 pub use requests::PageRequest;
 use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
 use time_budget::TimeBudget;
-use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
 use troth_sql::{Command, Heading, Plan};
+use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, TableId, Timestamp};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Handover, ScanResults, Verified};
 
 /// The memory for the shared state and all attempts together. The leading attempt alone may take [`AnswerBudget`]'s.
@@ -83,6 +83,8 @@ pub struct PagedQuery {
     has_fixed_columns: bool,
     /// Present in a transaction.
     earlier_writes: Option<Vec<Statement>>,
+    /// See [`Self::after_plan`].
+    planned: Option<(Height, Vec<TableId>)>,
     /// Present if it is asked for a write.
     write: Option<Box<planned_write::PlannedWrite>>,
     /// Present if it holds a write of a transaction to the schema.
@@ -204,6 +206,7 @@ impl PagedQuery {
             paused: None,
             has_fixed_columns: false,
             earlier_writes: None,
+            planned: None,
             write: None,
             check: None,
             cache_use: None,
@@ -312,6 +315,9 @@ impl PagedQuery {
     /// Adds a reply that was awaited `during` that time.
     fn add(&mut self, mut reply: Accepted<Verified<ScanResults>>, during: Range<Duration>) -> Result<(), AnswerError> {
         let server = reply.warrant.server;
+        if self.planned.is_some() {
+            self.check_plan(&reply.catalogue)?;
+        }
         if self.shared.dated.is_none() && self.attempt_of(server).is_none_or(|own| own.dated.is_none()) {
             self.follow_catalogue(&reply.catalogue)?;
             if self.shared.answer.next_query() != Some(&reply.value.asked) {

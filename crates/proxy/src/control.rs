@@ -33,6 +33,9 @@ pub enum Control {
         cursor: String,
         rows: u64,
     },
+    /// A statement about the schema, with its tag.
+    Define(String),
+    SetConstraints,
     /// It undoes what cannot be done here.
     Nothing(&'static str),
     /// `body` is where the statement starts in the text.
@@ -112,6 +115,7 @@ impl<'a> Words<'a> {
             ["savepoint", name] => Control::Savepoint(name.into()),
             ["release", name] | ["release", "savepoint", name] => Control::Release(name.into()),
             ["rollback", "to", name] | ["rollback", "to", "savepoint", name] => Control::RollbackTo(name.into()),
+            ["set", "constraints", .., "immediate"] => Control::SetConstraints,
             ["set", ref rest @ ..] => self.set(rest)?,
             ["reset", "all"] => Control::ResetAll,
             ["reset", ref name @ ..] => {
@@ -148,8 +152,14 @@ impl<'a> Words<'a> {
                 Control::Declare { name: name.into(), is_held, body: self.start_of(n + 3) }
             }
             ["alter", "key", ..] => return Ok(None),
-            ["create" | "alter" | "drop" | "truncate", ..] => {
-                return Err(Problem::new("0A000", "a network's tables are fixed at its founding"));
+            ["truncate", ..] => return Err(Problem::unsupported("TRUNCATE").hint("use DELETE")),
+            ["comment", "on", ..] => Control::Define("COMMENT".into()),
+            ["revoke", "update" | "delete", ..] => Control::Define("REVOKE".into()),
+            [verb @ ("create" | "alter" | "drop"), ref rest @ ..] => {
+                let object = rest.iter().find(|word| !["or", "replace", "unique"].contains(word)).unwrap_or(&"");
+                Control::Define(
+                    format!("{verb} {}", object.replace("materialized", "materialized view")).to_uppercase(),
+                )
             }
             ["copy", ..] => Control::Copy(CopyStatement::read(self)?.into()),
             _ => return Ok(None),

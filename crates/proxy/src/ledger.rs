@@ -14,7 +14,7 @@ use futures_util::future::OptionFuture;
 use std::{cell::Cell, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
 use troth_client::{Error, Failure, Outcome, Page, PagedQuery, Selected, TransactionBody, Warrant, words};
-use troth_model::{Catalogue, Ending, Reason, SecretKey, TransactionId, Version};
+use troth_model::{Catalogue, Ending, Reason, Receipt, SecretKey, TransactionId, Version};
 use troth_sql::{Plan, Writer};
 
 pub struct Ledger<'a> {
@@ -170,6 +170,13 @@ impl<'a> Ledger<'a> {
 
     /// Succeeds only with the proof that it committed.
     pub fn commit(&mut self, intent: TransactionBody) -> Checked<Version> {
+        let receipt = self.commit_quietly(intent)?;
+        self.notices.extend(receipt.proposal.map(|proposal| Problem::new("00000", format!("proposal {proposal}"))));
+        Ok(receipt.version)
+    }
+
+    /// The same, but the client is not told of a proposal's id.
+    pub fn commit_quietly(&mut self, intent: TransactionBody) -> Checked<Receipt> {
         let light_client = self.proxy.light_client.for_write_after(self.waited.take());
         let signed = self.wait(light_client.sign(self.key()?, intent))??;
         let id = signed.id();
@@ -196,10 +203,10 @@ impl<'a> Ledger<'a> {
         self.settled.push(id);
         self.tell_of_lies(&warrant.failures, warrant.server);
         self.was_outdated = matches!(receipt.ending, Ending::Aborted(Reason::TableAltered { .. }));
-        let (ending, result) = match receipt.ending {
-            Ending::Committed => ("committed", Ok(receipt.version)),
-            Ending::Aborted(reason) => ("aborted", Err(Problem::aborted(&reason))),
-            Ending::Rejected(reason) => ("rejected", Err(Problem::rejected(&reason))),
+        let (ending, result) = match &receipt.ending {
+            Ending::Committed => ("committed", Ok(receipt.clone())),
+            Ending::Aborted(reason) => ("aborted", Err(Problem::aborted(reason))),
+            Ending::Rejected(reason) => ("rejected", Err(Problem::rejected(reason))),
         };
         self.has_committed = result.is_ok();
         let signers = words::count(warrant.header.signers().len() as u64, "signer");
@@ -207,7 +214,6 @@ impl<'a> Ledger<'a> {
             format!("{ending} · height {} · {signers} · transaction {id}", words::number(receipt.version.height().0));
         if let Some(proposal) = receipt.proposal {
             self.warrant += &format!(" · proposal {proposal}");
-            self.notices.push(Problem::new("00000", format!("proposal {proposal}")));
         }
         result
     }

@@ -123,7 +123,9 @@ impl From<Error> for Problem {
             }
             Error::Answer(AnswerError::Violation(reason)) => return Self::rejected(reason),
             Error::Answer(AnswerError::ColumnsChanged) => return Self::columns_changed(),
-            Error::Answer(AnswerError::Unforeseen(Unforeseen::Labels) | AnswerError::Erased) => "40001",
+            Error::Answer(AnswerError::Unforeseen(Unforeseen::Labels | Unforeseen::Altered) | AnswerError::Erased) => {
+                "40001"
+            }
             Error::Timeout(_) | Error::Late(_) | Error::Stalled(_) => "58000",
             // XX001 means corrupted data, which would accuse the servers.
             Error::Refused(_) if error.is_other_version() => "58000",

@@ -2,6 +2,7 @@
 
 mod batches;
 mod copying;
+mod defining;
 mod planned_write;
 mod preparing;
 mod steering;
@@ -35,6 +36,8 @@ pub struct Session<'a> {
     portals_committed: u64,
     pub settings: Settings,
     transaction: Transaction,
+    /// The `CREATE TYPE` statements that no column has used yet. A catalogue holds an enumeration only in its columns.
+    unused_types: Vec<String>,
 }
 
 /// A statement with its values. A cursor is one too.
@@ -89,8 +92,17 @@ impl Portal {
 impl<'a> Session<'a> {
     pub fn new(mut ledger: Ledger<'a>, settings: Settings) -> Self {
         ledger.warrant = NO_WARRANT.into();
-        let (statements, portals, transaction) = Default::default();
-        Self { ledger, statements, portals, portals_opened: 0, portals_committed: 0, settings, transaction }
+        let (statements, portals, transaction, unused_types) = Default::default();
+        Self {
+            ledger,
+            statements,
+            portals,
+            portals_opened: 0,
+            portals_committed: 0,
+            settings,
+            transaction,
+            unused_types,
+        }
     }
 
     pub fn status(&self) -> TransactionStatus {
@@ -246,10 +258,19 @@ impl<'a> Session<'a> {
                 let bytes = statement.text.len() + prepared::size_of_values(values);
                 let _running = is_query.then(|| Running::query(bytes)).transpose()?;
                 let is_alone = is_last && !self.transaction.has_written() && !self.transaction.has_read();
+                let altered_at = self.ledger.catalogue().altered_at();
                 let progress = match self.on_ledger(statement, values, is_last) {
                     // Its receipt has brought the catalogue that it lacked.
                     Err(_) if is_alone && self.ledger.was_outdated() => {
                         self.ledger.back_off()?;
+                        self.on_ledger(statement, values, is_last)
+                    }
+                    // So has the reply to its check. If an earlier write is the outdated one, it only fails again.
+                    Err(problem)
+                        if problem.code == "40001"
+                            && self.transaction.is_block
+                            && self.ledger.catalogue().altered_at() > altered_at =>
+                    {
                         self.on_ledger(statement, values, is_last)
                     }
                     progress => progress,

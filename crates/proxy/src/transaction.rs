@@ -33,6 +33,8 @@ pub struct Transaction {
     pub has_failed: bool,
     /// Whether a query or a write has run in it. From then on its modes are fixed.
     pub has_run: bool,
+    /// Whether it has changed the schema, which has also committed the writes before that.
+    pub has_defined: bool,
     /// It is settled by the first query, or a later one could go back in time.
     pub is_repeatable: Option<bool>,
     /// What `now()` gives while its queries show different heights. It is the date of the first.
@@ -238,7 +240,7 @@ impl Transaction {
         }
         ledger.writer().into_iter().for_each(|writer| draft.set_writer(writer));
         self.now.or(self.date).into_iter().for_each(|now| draft.set_now(now));
-        draft.add_checked(seen);
+        draft.add_checked(seen, self.intent.planned_at);
         let pin = self.intent.reads.as_ref().filter(|_| is_repeatable).map(|reads| reads.height);
         let rows = match draft.run(command, &ledger.catalogue()) {
             Ok(Some(reading)) => {
@@ -359,6 +361,16 @@ impl Transaction {
         }
         self.check_size()?;
         ledger.commit(self.intent).map(drop)
+    }
+
+    /// Commits what it has written, and goes on as if it had just begun, with the same savepoints.
+    pub fn commit_so_far(&mut self, ledger: &mut Ledger) -> Checked<()> {
+        let mut savepoints = std::mem::take(&mut self.savepoints);
+        savepoints.iter_mut().for_each(|savepoint| (savepoint.statements, savepoint.effects) = (0, 0));
+        let next = Self { is_block: self.is_block, has_defined: true, savepoints, ..Self::default() };
+        let committed = std::mem::replace(self, next).commit(ledger);
+        // Its writes are gone, so no rollback to a savepoint may go on as if they were there.
+        committed.inspect_err(|_| self.savepoints.clear())
     }
 
     pub fn save(&mut self, name: &str, changed_settings: usize, opened_portals: u64) -> Checked<()> {

@@ -7,6 +7,7 @@ mod alteration;
 mod boundary;
 mod call;
 mod definition;
+mod dumps;
 mod erasure;
 mod expression;
 mod from;
@@ -29,7 +30,7 @@ pub use self::boundary::{Boundary, boundary, comment_swallows_begin, may_hide_be
 pub use self::token::{BYTE_ORDER_MARK, is_in_word};
 use self::token::{Kind, Token};
 use crate::error::{Checked, Mistake, Span, excerpt};
-use crate::syntax::{Definition, Expr, Form, Item, Name, Statement};
+use crate::syntax::{Definition, Expr, Form, Item, Name, SchemaScript, Statement};
 use crate::{Dialect, TEXT_BYTES_MAX};
 pub use primary_keys::gather_primary_keys;
 
@@ -99,13 +100,26 @@ pub fn select_list(text: &str) -> Checked<Vec<Item>> {
 }
 
 pub fn definitions(dialect: Dialect, text: &str) -> Checked<Vec<Definition>> {
-    whole(dialect, text, |input| {
+    let definitions = whole(dialect, &dumps::without_psql_guards(text), |input| {
         script(
             input,
-            definition::definition,
+            |input| {
+                winnow::combinator::alt((dumps::ignored.map(|()| None), definition::definition.map(Some)))
+                    .parse_next(input)
+            },
             "CREATE TABLE, CREATE INDEX, CREATE TYPE, CREATE VIEW, ALTER TABLE, COMMENT ON or REVOKE",
         )
-    })
+    });
+    Ok(definitions?.into_iter().flatten().collect())
+}
+
+/// The statements about the schema that a proposal can hold.
+pub fn schema_script(text: &str) -> Checked<SchemaScript> {
+    let mut read = SchemaScript { text: text.into(), ..SchemaScript::default() };
+    let what = "CREATE, ALTER, DROP, COMMENT ON or REVOKE";
+    whole(Dialect::default(), text, |input| script(input, |input| alteration::proposed(input, &mut read), what))?;
+    gather_primary_keys(read.definitions_mut());
+    Ok(read)
 }
 
 /// All that is left of the input, as items with semicolons between them.
@@ -295,10 +309,14 @@ fn column_names(input: &mut Input) -> Parsed<Vec<Name>> {
     bracketed(list(column_name)).parse_next(input)
 }
 
-/// Everything lives in one schema, which PostgreSQL's tools call `public`. This takes its name and the point after it.
+/// PostgreSQL's tools find the members' tables in the schema `public`, and the network's own in `pg_catalog`. This takes
+/// either name, and the point after it.
 fn schema(input: &mut Input) -> Parsed<()> {
-    let is_public = |token: &&Token| **token == "public" || token.text == "\"public\"";
-    (any.verify(is_public), ".").void().parse_next(input)
+    let is_own =
+        input.get(2).is_some_and(|name| name.text.trim_start_matches('"').starts_with(troth_model::system::PREFIX));
+    let is_named = |token: &Token, name: &str| *token == name || token.text.trim_matches('"') == name;
+    let is_known = |token: &&Token| is_named(token, "public") || is_own && is_named(token, "pg_catalog");
+    (any.verify(is_known), ".").void().parse_next(input)
 }
 
 fn table_name(input: &mut Input) -> Parsed<Name> {

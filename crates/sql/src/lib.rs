@@ -66,7 +66,7 @@ pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, S
 pub use provenance::{Planned, Provenance, Sql};
 pub use pushdown::scans_fit_in_request;
 pub use relation::Compound;
-pub use schema::Schema;
+pub use schema::{Schema, change_of_schema};
 pub use split::Splitter;
 pub use total::Total;
 pub use write_check::{Effects, Violation, WriteCheck};

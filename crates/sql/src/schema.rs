@@ -23,6 +23,7 @@ use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
 use crate::syntax::{CreateIndex, Definition, Name, TypeName};
 use crate::{Dialect, SqlError, Zone, bind, grammar};
 
+pub use proposal::change_of_schema;
 pub(crate) use proposal::schema_change;
 pub(crate) use types::built_in_type;
 

@@ -69,6 +69,11 @@ impl SchemaScript {
         self.later.last_mut().map_or(&mut self.first, |(_, statements)| statements)
     }
 
+    pub fn definitions_mut(&mut self) -> impl Iterator<Item = &mut Definition> {
+        let stages = [&mut self.first].into_iter().chain(self.later.iter_mut().map(|(_, statements)| statements));
+        stages.flat_map(|statements| &mut statements.definitions)
+    }
+
     pub fn alter(&mut self, alteration: Alteration) {
         self.later.push((alteration, SchemaStatements::default()));
     }

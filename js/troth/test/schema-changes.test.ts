@@ -5,6 +5,7 @@
 // the others out, which is of use if TROTH names the program of another release.
 
 import { expect, onTestFinished, test } from "vitest";
+import { alterTables } from "./features/alterations.js";
 import { FRONT_ENDS } from "./features/clients.js";
 import { Cluster } from "./features/cluster.js";
 import { Comparison } from "./features/comparison.js";
@@ -12,6 +13,7 @@ import { startPostgres } from "./features/postgres.js";
 import { LIKE_ON_LABELS, Workload } from "./features/workload.js";
 
 const STEPS = 150;
+const ALTERATIONS = 20;
 const { TROTH_SEED = "0", TROTH_SEEDS = "1", TROTH_FRONT_ENDS } = process.env;
 const SEEDS = Array.from({ length: Number(TROTH_SEEDS) }, (_, n) => Number(TROTH_SEED) + n);
 
@@ -29,6 +31,7 @@ test.for(SEEDS)(
     const comparison = new Comparison(cluster, postgres.connection, new Workload(seed), frontEnds);
     await comparison.run(async () => {
       for (let step = 0; step < STEPS; step++) await comparison.step();
+      for (let step = 0; step < ALTERATIONS; step++) await alterTables(comparison);
     });
     const { log, disagreements, counts } = comparison;
     console.log(`Seed ${seed} compared ${JSON.stringify(counts)}`);

@@ -74,7 +74,7 @@ pub fn run(
         );
     }
     let (servers, _) = local::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), 0)?;
-    let network = found(&dir, servers, &Extras::default(), &contents, 0, interrupt)?;
+    let network = found(&dir, servers, &Extras::default(), &contents, 0, false, interrupt)?;
     writeln!(io::stdout(), "founded network {}", network.id)?;
     show::note(&format!("Run it with `troth cluster up {0}`. Its members' new keys are in {0}/keys.", dir.display()));
     Ok(())

@@ -249,6 +249,7 @@ impl PagedQuery {
             has_fixed_columns: self.has_fixed_columns,
             earlier_writes: self.earlier_writes.take(),
             check: self.check.take(),
+            planned: self.planned.take(),
             ..next
         };
     }

@@ -3,11 +3,11 @@
 use super::PagedQuery;
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Condition, Height, JobStatus, Moment, Range,
+    Catalogue, Condition, Height, JobStatus, Moment, Range, Statement,
     system::{jobs, proposals},
 };
 use troth_sql::{Command, Heading};
-use troth_verify::{AnswerBudget, AnswerError};
+use troth_verify::{AnswerBudget, AnswerError, Unforeseen};
 
 impl PagedQuery {
     /// For a caller that has announced the columns already. Otherwise [`Self::columns`] is final only once a page has come.
@@ -17,6 +17,22 @@ impl PagedQuery {
     #[must_use]
     pub fn with_fixed_columns(self) -> Self {
         Self { has_fixed_columns: true, ..self }
+    }
+
+    /// For a statement of a transaction whose `writes` cannot be planned again. It fails if validators would abort them, and so
+    /// neither shows nor checks rows that they were not meant for.
+    pub(crate) fn after_plan(self, planned_at: Option<Height>, writes: &[Statement]) -> Self {
+        let mut tables = Vec::from_iter(writes.iter().flat_map(Statement::tables));
+        tables.dedup();
+        Self { planned: planned_at.map(|height| (height, tables)), ..self }
+    }
+
+    /// It stays a function so that crates/wasm/deferred.txt can name it.
+    #[inline(never)]
+    pub(super) fn check_plan(&self, catalogue: &Catalogue) -> Result<(), AnswerError> {
+        let Some((height, tables)) = &self.planned else { return Ok(()) };
+        let is_altered = tables.iter().filter_map(|&id| catalogue.table(id)).any(|table| table.altered_at() > *height);
+        if is_altered { Err(Unforeseen::Altered.into()) } else { Ok(()) }
     }
 
     /// Starts again if the plan was made by another catalogue. No page may have been shared yet.

@@ -103,8 +103,9 @@ impl TransactionBuilder {
         self.skips_checks = true;
     }
 
-    /// Adds statements whose effects it has been given.
-    pub fn add_checked(&mut self, statements: Vec<Statement>) {
+    /// Adds statements whose effects it has been given. See [`TransactionBody::planned_at`].
+    pub fn add_checked(&mut self, statements: Vec<Statement>, planned_at: Option<Height>) {
+        planned_at.into_iter().for_each(|height| self.intent.note_plan(height));
         self.intent.statements.extend(statements);
     }
 
@@ -143,7 +144,7 @@ impl TransactionBuilder {
             Command::Commit | Command::Rollback => return Err(Invalid::NotAStatement),
         };
         self.is_reading = reading.is_some();
-        Ok(reading)
+        Ok(reading.map(|reading| reading.after_plan(self.intent.planned_at, &self.intent.statements)))
     }
 
     /// Like [`Self::run`] for a write, except that it generates no values.

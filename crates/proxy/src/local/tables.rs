@@ -107,7 +107,7 @@ impl Local<'_> {
         let views = objects.views.iter();
         let yes = |truth| if truth { "YES" } else { "NO" };
         let standard = |Constraint { name, table: (_, table), .. }: &Constraint| {
-            row![database, "public", *name, database, "public", &*table.name]
+            row![database, schema_of(table).1, *name, database, schema_of(table).1, &*table.name]
         };
         match name {
             "pg_namespace" => SCHEMAS.iter().map(|&(oid, name)| row![oid, name]).collect(),
@@ -121,25 +121,24 @@ impl Local<'_> {
                 let tables = tables.map(|&(oid, table)| {
                     let checks = constraints.clone().filter(|each| each.table.0 == oid && each.kind == "c").count();
                     // psql looks for foreign keys only where there are triggers.
-                    row![oid, &*table.name, "r", table.declared().len(), checks, true, true, 0i64]
+                    row![oid, &*table.name, "r", table.declared().len(), checks, true, true, 0i64, schema_of(table).0]
                 });
                 tables
                     .chain(views.map(|View { oid, shape, .. }| {
-                        row![*oid, &*shape.name, "v", shape.declared().len(), 0i64, false, false, 0i64]
+                        row![*oid, &*shape.name, "v", shape.declared().len(), 0i64, false, false, 0i64, PUBLIC]
                     }))
-                    .chain(
-                        indexes
-                            .map(|index| row![index.oid, index.name, "i", index.parts.len(), 0i64, false, false, TRIE]),
-                    )
+                    .chain(indexes.map(|Index { oid, name, parts, table, .. }| {
+                        row![*oid, *name, "i", parts.len(), 0i64, false, false, TRIE, schema_of(table.1).0]
+                    }))
                     .collect()
             }
-            "pg_tables" => tables.map(|(_, table)| row![&*table.name, OWNER]).collect(),
+            "pg_tables" => tables.map(|(_, table)| row![&*table.name, OWNER, schema_of(table).1]).collect(),
             "tables" => {
                 let is_writable =
                     |table: &troth_model::Table| table.rules.iter().all(|rule| rule.kind != RuleKind::System);
                 let views = views.map(|view| row![database, "public", &*view.shape.name, "NO", "VIEW"]);
                 tables
-                    .map(|(_, table)| row![database, "public", &*table.name, yes(is_writable(table))])
+                    .map(|(_, table)| row![database, schema_of(table).1, &*table.name, yes(is_writable(table))])
                     .chain(views)
                     .collect()
             }
@@ -195,7 +194,7 @@ impl Local<'_> {
                     let scale = i64::from(column.kind.scale());
                     let place = row![
                         database,
-                        "public",
+                        schema_of(table).1,
                         &*table.name,
                         &*column.name,
                         n,
@@ -227,7 +226,14 @@ impl Local<'_> {
                 described.collect()
             }
             "pg_indexes" => indexes
-                .map(|index| row![&*index.table.1.name, index.name, objects.index_definition(Some(index.oid), None)])
+                .map(|index| {
+                    row![
+                        &*index.table.1.name,
+                        index.name,
+                        objects.index_definition(Some(index.oid), None),
+                        schema_of(index.table.1).1
+                    ]
+                })
                 .collect(),
             "pg_constraint" => {
                 let described = constraints.map(
@@ -236,7 +242,17 @@ impl Local<'_> {
                             parent.map_or((0, None), |(parent, columns)| (parent.0, Some(numbers(columns))));
                         let ReferentialActions { on_delete, on_update, is_deferred } = actions;
                         let own = row![oid, name, kind, table.0, index, numbers(columns), parent, referred];
-                        [own, row![is_deferred, is_deferred, action_code(on_update), action_code(on_delete)]].concat()
+                        [
+                            own,
+                            row![
+                                is_deferred,
+                                is_deferred,
+                                action_code(on_update),
+                                action_code(on_delete),
+                                schema_of(table.1).0
+                            ],
+                        ]
+                        .concat()
                     },
                 );
                 described.collect()
@@ -315,4 +331,9 @@ fn binary_functions(oid: i64, name: &str) -> Vec<Value> {
     let function =
         |n, verb| Value::Object(FIRST_OID + 2 * oid + n, [name, verb].join(if is_parted { "_" } else { "" }));
     vec![function(0, "recv"), function(1, "send")]
+}
+
+/// Migration tools would drop whatever they do not know in `public`. They leave `pg_catalog` alone, and it is on every search path.
+fn schema_of(table: &troth_model::Table) -> (i64, &'static str) {
+    if table.is_system() { (PG_CATALOG, "pg_catalog") } else { (PUBLIC, "public") }
 }

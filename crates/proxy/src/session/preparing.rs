@@ -166,7 +166,10 @@ impl Session<'_> {
             return Ok(());
         }
         let (_turn, catalogue) = (Turn::to_read(text.len())?, self.ledger.catalogue());
-        let is_public = |name: &String| catalogue.find(name).is_some() || catalogue.annotations().view(name).is_some();
+        let is_public = |name: &String| {
+            catalogue.find(name).is_some_and(|(_, table)| !table.is_system())
+                || catalogue.annotations().view(name).is_some()
+        };
         troth_sql::unqualified_tables(text).into_iter().find(is_public).map_or(Ok(()), |name| {
             Err(Problem::new("42P01", format!("relation \"{name}\" does not exist"))
                 .hint(format!("write public.{name}, or add public to search_path")))

@@ -28,6 +28,7 @@ impl Session<'_> {
                 "COMMIT"
             }
             Control::Commit | Control::Rollback => {
+                self.warn_of_lasting_changes();
                 self.roll_back();
                 "ROLLBACK"
             }
@@ -37,6 +38,7 @@ impl Session<'_> {
             Control::Release(name) => self.transaction.release(name).and(Ok("RELEASE"))?,
             Control::RollbackTo(name) => {
                 let (settings, portals) = self.transaction.roll_back_to(name)?;
+                self.warn_of_lasting_changes();
                 self.settings.roll_back_to(settings);
                 self.portals.retain(|_, portal| portal.number < portals && portal.writes <= self.transaction.writes());
                 "ROLLBACK"
@@ -73,6 +75,11 @@ impl Session<'_> {
             }
             Control::Fetch { cursor, rows } => return self.fetch(cursor, *rows, statement),
             Control::Nothing(tag) => tag,
+            Control::Define(tag) => self.define(&statement.text, tag).and(Ok(tag))?,
+            Control::SetConstraints if self.transaction.has_written() => {
+                return Err(Problem::unsupported("SET CONSTRAINTS after a write").hint("COMMIT checks deferred keys"));
+            }
+            Control::SetConstraints => "SET CONSTRAINTS",
             Control::Prepare { .. } | Control::Declare { .. } | Control::Execute { .. } | Control::Copy(_) => {
                 unreachable!("each has its own body")
             }

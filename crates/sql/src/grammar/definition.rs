@@ -4,6 +4,7 @@ use troth_model::{ReferentialAction, ReferentialActions};
 use winnow::Parser;
 use winnow::combinator::{alt, opt, preceded, repeat};
 
+use super::dumps;
 use super::erasure::set_erasable;
 use super::expression::{sum, type_name, value};
 use super::query::{order, query};
@@ -44,7 +45,7 @@ pub fn action(input: &mut Input) -> Parsed<Constraint> {
         span: column.span,
         rule: Rule::Erasable { column, is_salted },
     });
-    alt((erasable, new_type, added)).parse_next(input)
+    alt((erasable, column_change, added)).parse_next(input)
 }
 
 /// `REVOKE UPDATE, DELETE ON t FROM PUBLIC`, or `UPDATE (a, b)` for some columns. Nothing can TRUNCATE a table anyway.
@@ -75,11 +76,21 @@ fn new_columns(input: &mut Input) -> Parsed<AlterTable> {
     Ok(AlterTable { name: table, constraints: columns.into_iter().flatten().collect() })
 }
 
-fn new_type(input: &mut Input) -> Parsed<Constraint> {
+fn column_change(input: &mut Input) -> Parsed<Constraint> {
     let start = next(input).span;
-    let (_, _, column, (), of_type) =
-        ("alter", opt("column"), column_name, symbol("TYPE"), type_name).parse_next(input)?;
-    Ok(Constraint { name: None, rule: Rule::Type(column, of_type), span: since(start, input) })
+    let column = preceded(("alter", opt("column")), column_name).parse_next(input)?;
+    let rules = alt((
+        preceded("type", type_name).map(|of_type| Rule::Type(column.clone(), of_type)),
+        ("add", "generated", dumps::identity).map(|_| Rule::Identity(column.clone())),
+        preceded("set", |input: &mut Input| default(input, &column)),
+    ));
+    let rule = need(rules, "TYPE, SET DEFAULT or ADD GENERATED").parse_next(input)?;
+    Ok(Constraint { name: None, rule, span: since(start, input) })
+}
+
+fn default(input: &mut Input, column: &Name) -> Parsed<Rule> {
+    let identity = dumps::next_value.map(|()| Rule::Identity(column.clone()));
+    preceded("default", alt((identity, sum.map(|default| Rule::Default(column.clone(), default))))).parse_next(input)
 }
 
 fn enumeration(input: &mut Input) -> Parsed<Definition> {
@@ -96,7 +107,8 @@ pub fn view(input: &mut Input) -> Parsed<Definition> {
 fn materialized_view(input: &mut Input) -> Parsed<Definition> {
     let (_, (), if_not_exists, name) = ("materialized", symbol("VIEW"), if_not_exists, table_name).parse_next(input)?;
     let query = preceded(symbol("AS"), need(query, "SELECT")).parse_next(input)?;
-    opt(("with", need("data", "DATA: a materialized view is always filled"))).parse_next(input)?;
+    // A dump says WITH NO DATA, and fills the view later. Here it is always filled.
+    opt(("with", opt("no"), symbol("DATA"))).parse_next(input)?;
     Ok(Definition::MaterializedView { name, if_not_exists, query: query.span })
 }
 
@@ -151,10 +163,9 @@ fn column_rule(input: &mut Input, column: &Name) -> Parsed<Rule> {
     alt((
         ("not", symbol("NULL")).map(|_| Rule::Nullable(column.clone(), false)),
         "null".map(|_| Rule::Nullable(column.clone(), true)),
-        preceded("default", sum).map(|default| Rule::Default(column.clone(), default)),
+        |input: &mut Input| default(input, column),
         ("primary", symbol("KEY")).map(|_| Rule::PrimaryKey { columns: vec![column.clone()], include: Vec::new() }),
-        ("generated", alt(("always".void(), ("by", "default").void())), symbol("AS"), symbol("IDENTITY"))
-            .map(|_| Rule::Identity(column.clone())),
+        ("generated", dumps::identity).map(|_| Rule::Identity(column.clone())),
         "unique".map(|_| Rule::Unique(vec![column.clone()])),
         references.map(|(table, references, actions)| Rule::ForeignKey {
             columns: vec![column.clone()],
@@ -227,7 +238,10 @@ fn index(input: &mut Input) -> Parsed<CreateIndex> {
     let table = preceded((symbol("ON"), opt("only")), table_name).parse_next(input)?;
     opt(("using", need("btree", "btree: every index is ordered"))).parse_next(input)?;
     // A trie is read from either end, so ASC, DESC and NULLS FIRST change nothing.
-    let key = need(bracketed(list(order.map(|order| order.by))), "the key, in brackets").parse_next(input)?;
+    // Text is always ordered by its bytes, which is what these classes of operators ask for.
+    let class = opt(alt(("text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops")));
+    let part = winnow::combinator::terminated(order.map(|order| order.by), class);
+    let key = need(bracketed(list(part)), "the key, in brackets").parse_next(input)?;
     let include = include(input)?;
     let condition = opt(preceded("where", need(value, "a condition"))).parse_next(input)?;
     Ok(CreateIndex { name, if_not_exists, unique, table, key, include, condition })

@@ -51,8 +51,7 @@ fn changes(input: &mut Input) -> Parsed<(Vec<Change>, SchemaScript)> {
     if others.iter().flatten().filter_map(Change::notice).count() > 1 {
         return Err(token.span.mistake("the proposal sets the notice twice", "keep one SET NOTICE").into());
     }
-    let stages = [&mut schema.first].into_iter().chain(schema.later.iter_mut().map(|(_, statements)| statements));
-    super::gather_primary_keys(stages.flat_map(|statements| &mut statements.definitions));
+    super::gather_primary_keys(schema.definitions_mut());
     let epoch = (epoch != EpochChange::default()).then_some(Change::Epoch(epoch));
     Ok((others.into_iter().flatten().chain(epoch).collect(), schema))
 }

@@ -1,10 +1,10 @@
-//! Moves each primary key to the statement that creates its table.
+//! Moves each primary key and identity to the statement that creates its table.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::syntax::{AlterTable, Constraint, CreateTable, Definition, Rule};
 
-/// `pg_dump` adds primary keys by ALTER TABLE, but a table cannot be made without one. So they move to its CREATE.
+/// `pg_dump` adds them by ALTER TABLE, but the primary index depends on both. So they move to its CREATE.
 pub fn gather_primary_keys<'a>(definitions: impl IntoIterator<Item = &'a mut Definition>) {
     let mut definitions = Vec::from_iter(definitions);
     let mut keys = BTreeMap::<String, Vec<Constraint>>::new();
@@ -14,7 +14,11 @@ pub fn gather_primary_keys<'a>(definitions: impl IntoIterator<Item = &'a mut Def
         if let Definition::Alter(AlterTable { name, constraints }) = definition
             && created.contains(&name.text)
         {
-            let is_key = |constraint: &mut Constraint| matches!(constraint.rule, Rule::PrimaryKey { .. });
+            let adds_column = constraints.iter().any(|constraint| matches!(constraint.rule, Rule::NewColumn(_)));
+            let is_key = |constraint: &mut Constraint| match constraint.rule {
+                Rule::Identity(_) => !adds_column,
+                _ => matches!(constraint.rule, Rule::PrimaryKey { .. }),
+            };
             keys.entry(name.text.clone()).or_default().extend(constraints.extract_if(.., is_key));
         }
     }

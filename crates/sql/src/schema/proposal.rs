@@ -6,9 +6,9 @@
 use troth_model::{Catalogue, Proposal, Reason, SchemaChange, SchemaEdit, Table, Type};
 
 use super::{Schema, change::add_stage};
-use crate::Zone;
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::SchemaScript;
+use crate::{SqlError, Zone, grammar};
 
 /// A change in the making.
 pub(super) struct Draft<'a> {
@@ -92,4 +92,10 @@ impl Draft<'_> {
         self.catalogue = applied.map_err(|reason| refusal(reason).of(ErrorKind::InvalidArgument))?;
         Ok(())
     }
+}
+
+/// What the statements in `text` would do to the schema as a proposal. It has no edits if they change nothing.
+pub fn change_of_schema(text: &str, catalogue: &Catalogue, zone: Zone) -> Result<SchemaChange, SqlError> {
+    let script = grammar::schema_script(text).map_err(|mistake| mistake.within(text))?;
+    schema_change(&script, catalogue, zone, Span::default()).map_err(|mistake| mistake.within(text))
 }

@@ -29,6 +29,7 @@ impl History {
         history.propose_badly();
         history.change_the_servers_badly();
         history.erase_badly();
+        history.write_by_an_old_schema();
         history.propose_a_bad_schema();
         history.sql("unknown_proposal", &format!("ENACT '{nothing}'"));
         history.sql("proposal_not_alone", &format!("APPROVE '{nothing}'; ENACT '{nothing}'"));
@@ -195,6 +196,16 @@ impl History {
         let same = self.approved(change(&[], &[], Some(Rules::NEWEST.version)));
         self.sql("committed", &format!("ENACT '{same}'"));
         self.sql("epoch_has_ended", &format!("ENACT '{unready}'"));
+    }
+
+    fn write_by_an_old_schema(&mut self) {
+        let catalogue = self.test_chain.catalogue();
+        let change = troth_sql::change_of_schema("ALTER TABLE log RENAME id TO n", catalogue, troth_sql::Zone::Utc);
+        let mut insert = troth_client::TransactionBody::from(self.test_chain.statements("INSERT INTO log VALUES (1)"));
+        insert.note_plan(catalogue.altered_at());
+        let id = self.approved(vec![Change::Schema(change.unwrap())]);
+        self.sql("committed", &format!("ENACT '{id}'"));
+        self.send("table_altered", &TestChain::key(1), insert);
     }
 
     fn propose_a_bad_schema(&mut self) {

@@ -37,6 +37,8 @@ struct Written {
 /// Why a query cannot be shown what its transaction wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unforeseen {
+    #[error("a table that the transaction writes to has been altered since the write was made; begin it again")]
+    Altered,
     #[error(
         "this depends on the versions of rows that the transaction wrote, which have none until it commits; \
          read before writing, or after COMMIT"

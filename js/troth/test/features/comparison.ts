@@ -148,7 +148,10 @@ export class Comparison {
   }
 
   async write(statements: string[], { own, beforeCommit }: { own?: Client; beforeCommit?: () => Promise<void> } = {}) {
-    const result = await (await this.#clientOr(own, statements)).run(statements, beforeCommit);
+    const client = await this.#clientOr(own, statements);
+    let result = await client.run(statements, beforeCommit);
+    // A client that has missed an alteration of the table is told to begin again, and knows the schema from then on.
+    if ("error" in result && result.error.includes("has been altered")) result = await client.run(statements, beforeCommit);
     this.#compareResults(result, await runOn(this.postgres, statements, beforeCommit));
     await this.#afterWrite(result);
   }

@@ -1,5 +1,6 @@
 // What clients and backup jobs do during events. The statements themselves come from workload.ts.
 
+import { alterTables } from "./alterations.js";
 import { cachedQuery } from "./caches.js";
 import { command } from "./clients.js";
 import { ERASING } from "./erasure.js";
@@ -14,6 +15,11 @@ export const QUESTIONS: Question[] = [
   // Many of the writes in those steps fail or change nothing, so these keep the rows moving.
   { weight: 2, ask: ({ comparison }) => comparison.write([comparison.workload.certainWrite()]) },
   { weight: 4, isPossible: ({ comparison }) => comparison.workload.hasNewestRules, ask: writeToOrders },
+  {
+    weight: 4,
+    isPossible: ({ comparison }) => comparison.workload.hasNewestRules,
+    ask: ({ comparison }) => alterTables(comparison),
+  },
   ERASING,
   { weight: 4, isPossible: (scenario) => !scenario.isPlaying("backup"), ask: ({ backup }) => backup.update() },
   {

@@ -1,0 +1,92 @@
+//! Statements about the schema, as migration tools send them.
+//!
+//! On a network of one member, that member's word is a supermajority. So the proxy proposes, approves and enacts each statement,
+//! and runs its jobs, before it answers. That cannot be undone, so as in MySQL it also commits what the transaction wrote before.
+
+use super::Session;
+use crate::problem::{Checked, Problem};
+use troth_client::Selected;
+use troth_model::{Change, Datum, Governance, Proposal, Reason, SchemaChange, Statement, wire};
+use troth_sql::{Command, SqlError, change_of_schema};
+
+const UNUSED_TYPES_MAX: usize = 64;
+
+impl Session<'_> {
+    pub(super) fn define(&mut self, text: &str, tag: &str) -> Checked<()> {
+        if self.rows_of("SELECT member FROM troth_members LIMIT 2")?.is_none_or(|members| members.len() != 1) {
+            return Err(Problem::new("0A000", "the members of this network change its schema by a proposal").hint(
+                "Run migrations on `troth cluster up --dev`, and turn the result into a proposal with `troth schema diff`.",
+            ));
+        }
+        self.check_may_write(tag)?;
+        let change = self.change_of(text)?;
+        if change.edits.is_empty() {
+            if tag == "CREATE TYPE" && self.unused_types.len() < UNUSED_TYPES_MAX {
+                self.unused_types.push(text.into());
+            }
+            return Ok(());
+        }
+        self.transaction.commit_so_far(&mut self.ledger)?;
+        let title = text.split_whitespace().collect::<Vec<_>>().join(" ");
+        let title = title[..title.floor_char_boundary(Proposal::TITLE_BYTES_MAX)].into();
+        let proposed = self.govern(Governance::Propose { title, changes: vec![Change::Schema(change)] })?;
+        let proposal = proposed.proposal.expect("the receipt of a proposal names it");
+        self.govern(Governance::Approve { proposal, relayed: Vec::new() })?;
+        let enacted = self.govern(Governance::Enact { proposal })?;
+        self.finish_jobs(enacted.version.0)
+    }
+
+    pub(super) fn warn_of_lasting_changes(&mut self) {
+        if self.transaction.has_defined {
+            let warning = "the changes to the schema, and the writes before the last of them, have committed and stay";
+            self.ledger.notices.push(Problem::new("01000", warning));
+        }
+    }
+
+    fn change_of(&mut self, text: &str) -> Checked<SchemaChange> {
+        let (catalogue, zone) = (self.ledger.catalogue(), self.settings.zone());
+        self.unused_types.retain(|unused| change_of_schema(unused, &catalogue, zone).is_ok());
+        let script = Vec::from_iter(self.unused_types.iter().map(String::as_str).chain([text])).join("\n;");
+        let change = change_of_schema(&script, &catalogue, zone);
+        // A position would count from the start of the script.
+        let problem = |error: SqlError| match self.unused_types.is_empty() {
+            true => Problem::in_sql(text, error),
+            false => Problem::in_sql(&script, error).within("this statement"),
+        };
+        change.map_err(problem)
+    }
+
+    fn govern(&mut self, statement: Governance) -> Checked<troth_model::Receipt> {
+        self.ledger.commit_quietly(vec![Statement::Govern(statement)].into())
+    }
+
+    /// Runs all pending jobs. It fails if one that has ended since the version `enacted` has failed.
+    fn finish_jobs(&mut self, enacted: i64) -> Checked<()> {
+        let unfinished = format!(
+            "SELECT status, detail FROM troth_jobs WHERE status = 'pending' OR status = 'failed' AND _since > {enacted}"
+        );
+        loop {
+            let jobs = self.rows_of(&unfinished)?.unwrap_or_default();
+            if jobs.iter().any(|job| job[0] == Datum::Text("pending".into())) {
+                self.govern(Governance::AdvanceJob)?;
+                continue;
+            }
+            let Some(failed) = jobs.first() else { return Ok(()) };
+            let reason = match &failed[1] {
+                Datum::Bytes(detail) => wire::decode::<Reason>(detail, Reason::BYTES_MAX, "reason").ok(),
+                _ => None,
+            };
+            let problem = reason
+                .map_or_else(|| Problem::new("55000", "an index could not be built"), |it| Problem::rejected(&it));
+            return Err(
+                problem.hint("the index or the constraint has been removed again, but the rest of the statement stays")
+            );
+        }
+    }
+
+    /// `None` if the network lacks the table.
+    fn rows_of(&mut self, query: &str) -> Checked<Option<Vec<Vec<Datum>>>> {
+        let Ok(Command::Select(plan)) = troth_sql::parse(query, &[], &self.ledger.catalogue()) else { return Ok(None) };
+        self.ledger.select(plan).map(|Selected { rows, .. }| Some(rows))
+    }
+}

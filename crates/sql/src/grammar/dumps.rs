@@ -1,0 +1,75 @@
+//! What `pg_dump --schema-only` writes beside the definitions, and its long way of declaring an identity column.
+
+use winnow::Parser;
+use winnow::combinator::{alt, opt, preceded, repeat};
+use winnow::stream::Stream;
+
+use super::expression::type_name;
+use super::token::{Kind, Token};
+use super::{Input, Parsed, Stop, bracketed, label, need, next, of_kind, symbol, table_name};
+
+/// They are about the session that loads a dump, or about how PostgreSQL stores it.
+const SETTINGS: &str = "statement_timeout lock_timeout idle_in_transaction_session_timeout transaction_timeout \
+    client_encoding standard_conforming_strings check_function_bodies xmloption client_min_messages row_security \
+    default_tablespace default_table_access_method default_with_oids";
+
+/// `text` with spaces for the lines that keep psql from running commands, so that all else stays in its place.
+pub fn without_psql_guards(text: &str) -> String {
+    let is_guard = |line: &str| {
+        let key = line.strip_prefix("\\restrict ").or_else(|| line.strip_prefix("\\unrestrict "));
+        key.is_some_and(|key| key.trim_end().bytes().all(|byte| byte.is_ascii_alphanumeric()))
+    };
+    let blank = |line: &str| line.replace(|c: char| c != '\n', " ");
+    text.split_inclusive('\n').map(|line| if is_guard(line) { blank(line) } else { line.into() }).collect()
+}
+
+/// A statement that means nothing to Troth. A sequence matters only once a column takes its default from it.
+pub fn ignored(input: &mut Input) -> Parsed<()> {
+    let setting = ("set", label.verify(|name| SETTINGS.split_ascii_whitespace().any(|known| known == name.text)));
+    let relation = alt(("table", "view", "type", "sequence", "schema", preceded("materialized", "view")));
+    alt((
+        setting.void(),
+        (
+            "select",
+            "pg_catalog",
+            ".",
+            "set_config",
+            "(",
+            of_kind(Kind::Text).verify(|it: &&Token| it.text == "'search_path'"),
+        )
+            .void(),
+        ("alter", relation, table_name, "owner", "to").void(),
+        ("alter", "sequence", table_name, "owned", "by").void(),
+        ("comment", "on", "schema").void(),
+        ("create", "sequence", table_name, sequence_options, winnow::combinator::peek(symbol(";"))).void(),
+    ))
+    .parse_next(input)?;
+    while *next(input) != ";" && next(input).kind != Kind::End {
+        input.next_token();
+    }
+    Ok(())
+}
+
+/// `GENERATED ... AS IDENTITY`, after the first word.
+pub fn identity(input: &mut Input) -> Parsed<()> {
+    (alt(("always".void(), ("by", "default").void())), symbol("AS"), symbol("IDENTITY")).parse_next(input)?;
+    opt(bracketed(sequence_options)).void().parse_next(input)
+}
+
+/// `nextval('t_id_seq'::regclass)`, by which a SERIAL is dumped.
+pub fn next_value(input: &mut Input) -> Parsed<()> {
+    ("nextval", bracketed((of_kind(Kind::Text), opt(("::", "regclass"))))).void().parse_next(input)
+}
+
+fn sequence_options(input: &mut Input) -> Parsed<()> {
+    let one =
+        || need(of_kind(Kind::Number).verify(|token: &&Token| token.text == "1"), "1: ids count from 1, in steps of 1");
+    let option = alt((
+        ("sequence", "name", table_name).void(),
+        ("as", type_name).void(),
+        (alt(("start", "increment", "minvalue")), opt(alt(("with", "by"))), one()).void(),
+        ("no", alt(("minvalue", "maxvalue", "cycle"))).void(),
+        (alt(("cache", "maxvalue")), of_kind(Kind::Number)).void(),
+    ));
+    repeat::<_, _, (), Stop, _>(0.., option).parse_next(input)
+}
