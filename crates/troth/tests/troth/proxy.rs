@@ -8,6 +8,7 @@ mod dump;
 mod interpreter;
 mod known_issues;
 mod locales;
+mod migrations;
 mod old_catalogues;
 mod replica;
 mod restarts;

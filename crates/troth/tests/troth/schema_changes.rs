@@ -150,3 +150,34 @@ fn a_proposal_says_that_rows_can_be_changed_only_if_they_can() {
         assert!(proposal(&site, &format!("show {id}")).stdout.contains(words), "{revoked}");
     }
 }
+
+#[test]
+fn alterations_are_shown_by_the_names_of_their_time_and_end_the_subscriptions_that_they_concern() {
+    let mut site = Site::new();
+    site.write("schema.sql", "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)");
+    site.up(&["--servers", "4", "--schema", "schema.sql"]);
+    let unconcerned = crate::watch::Watcher::start(&site, "ids", &[], "SELECT id FROM t");
+    let _concerned = crate::watch::Watcher::start(&site, "values", &[], "SELECT a FROM t");
+    let changes =
+        "ALTER TABLE t DROP a; ALTER TABLE t RENAME b TO a; ALTER TABLE t ALTER a SET DEFAULT 5, ADD c INT DEFAULT 6";
+    let id = propose(&site, changes);
+    site.sql(&crate::governance::relay(&site, &id, 27)).expect("committed");
+    site.sql(&format!("ENACT '{id}'")).expect("committed");
+
+    // This home knows only the first schema, by which the value would go to the dropped column.
+    let written = site.sql_with(&["--home", "new"], "INSERT INTO t (id, a) VALUES (1, 2)").expect("committed");
+    assert_eq!(site.rows("SELECT * FROM t"), json!([[1, 2, 6]]));
+    assert_eq!(unconcerned.record(&site, &written["height"]).len(), 1);
+    until("the subscription has ended", || site.read("values.notes").contains("changed the columns"));
+
+    pass(&site, "ALTER TABLE t RENAME a TO z; ALTER TABLE t RENAME TO u; DROP TABLE u");
+    let shown = proposal(&site, &format!("show {id}")).stdout;
+    for words in [
+        "1. Drop the column a of t for good. It takes no more values. Anyone can still read those that it has as a_dropped_3.",
+        "2. Rename the column b of t to a.",
+        "3. Give the column a of t the default 5.",
+        "4. Add to t the column c INTEGER DEFAULT 6.",
+    ] {
+        assert!(shown.contains(words), "{words} is not in {shown}");
+    }
+}

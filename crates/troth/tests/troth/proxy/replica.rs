@@ -115,6 +115,25 @@ fn a_running_replica_follows_changes_of_the_schema_and_keeps_its_users_views() {
 }
 
 #[test]
+fn a_replica_follows_names_that_pass_to_other_tables_and_columns() {
+    let site =
+        site_on("CREATE TABLE a (id INT PRIMARY KEY, x INT, y INT); CREATE TABLE b (id INT PRIMARY KEY, x INT, y INT)");
+    let (proxy, postgres) = (Proxy::start(&site, &KEY), Server::start());
+    proxy.psql("INSERT INTO a VALUES (1, 2, 3); INSERT INTO b VALUES (4, 5, 6)").ok();
+    once(&site, &postgres);
+    for change in [
+        "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b",
+        "ALTER TABLE a DROP y; ALTER TABLE a ADD y INT; ALTER TABLE b ADD z INT DEFAULT 7; ALTER TABLE b ALTER z DROP DEFAULT",
+        "DROP TABLE a; CREATE TABLE a (id INT PRIMARY KEY, x INT, y INT)",
+    ] {
+        pass(&site, change);
+        once(&site, &postgres);
+        check(&proxy, &postgres, &["a", "b"]);
+    }
+    assert_eq!(ask(&postgres, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'").ok(), "2\n");
+}
+
+#[test]
 fn a_replica_is_not_mixed_with_another_networks_rows_or_with_anyone_elses_table() {
     let schema = "CREATE TABLE a (id INT PRIMARY KEY, n INT)";
     let (site, other, postgres) = (site_on(schema), site_on(schema), Server::start());
