@@ -1,0 +1,56 @@
+---
+area: sql
+summary: Drops hide, added defaults trade places with NULL in a row's bytes, and a write is aborted if its table was altered after it was planned
+---
+
+# Dropping, renaming and changing tables
+
+**The problem.** All 12 applications whose migrations were counted had made a change that Troth refused. Adding a column with a default was the commonest, in 117 of 951 migrations, and the first design had no answer for it.
+
+## A column that is added with a default
+
+| Option | Why not |
+|---|---|
+| A job writes the default into every row | Queries would show NULL until it ended, and old versions would hold NULL in a `NOT NULL` column for ever |
+| The planner reads the column as `coalesce(column, default)` | Validators' conditions, constraints, keys and summaries would all need the same |
+| Decoding fills in a missing cell | An update, an erasure and a state sync encode a decoded row again, and would change its hash. A nullable column could not hold NULL either |
+| **The default and NULL trade places in the encoding** | Chosen. It is its own inverse, so every row has one encoding, and all code above `row` sees only the true value |
+
+The price is one more test for each decoded cell, and `row::encode_in` for whoever stores a decoded row. The trie's quick summaries of integers read raw bytes, so an index that summarises such a column takes the general path.
+A fill takes no room in a proof, but does in a client's memory, so a table's fills have at most 512 bytes.
+
+## Clients with an old catalogue
+
+The first design let a write go to the columns that its author saw. That was wrong. A blind write reads nothing, and a client fills in defaults itself. So one that had missed `SET DEFAULT`, or a swap of two names, would write other rows than its SQL meant, and be told that it had committed.
+
+| Option | Why not |
+|---|---|
+| Ask for the catalogue before every write | It costs a round trip on every network, and a change can still come in between |
+| Report a read of `troth_proposals` | A transaction that has read is also aborted by every changed row that it overwrites |
+| **The transaction names the last alteration that its signer knew** | Chosen. It takes 9 bytes, and none on a network that has altered nothing |
+
+A new process must ask for the time before it signs anyway, so it now asks before it plans, and is not aborted. The proxy sends a lone write again by itself.
+A value that does not fit its column used to be refused without asking, which would have left a client with an old home unable ever to use a widened column.
+
+## Stages
+
+The statements of a proposal used to be sorted by kind, which cannot express a swap of names. An alteration is now a stage by itself, and each stage is checked as a whole proposal was. That left the old edits and their prices as they were.
+Each stage encodes the catalogue again and pays for that, so a proposal on a catalogue near its limit of 1 MiB has room for only two.
+
+Validators cannot tell what a view reads. The proposer's client finds out by cutting the view's binding to the object, and comparing the plans. A hand-made proposal can still drop what a view reads, and the view then goes on reading the hidden object.
+
+## Traps
+
+- A dropped table keeps `OWNED BY`. Without it, any member could erase any row's text.
+- The shape of a dropped materialized view was derived from its table, and would have stopped every validator once one of its columns became nullable.
+- A clone's heights start again, so it drops the roles that hold a height.
+- A replica recognised tables and columns by name, and would have kept the old rows under a name that had passed on. It now records their ids.
+- `DROP NOT NULL` cannot keep an index, whose summaries have no count of NULLs, so it builds the index again. It refuses one that a `UNIQUE` needs, which would not be enforced meanwhile.
+
+## Migration tools
+
+One proposal for a whole transaction would be atomic, but Django and Alembic read the catalogues and write rows between their statements. So each statement is enacted at once, as in MySQL.
+The network's own tables went to `pg_catalog` and not to a schema of their own, since tools skip that one and it is on every search path.
+`troth schema diff` finds one difference at a time and tries the statement by the validators' own code, so it needs no model of dependencies, and ends only when nothing differs.
+
+`DROP TABLE ... PURGE` was left out, since no vote should remove an audit trail.
