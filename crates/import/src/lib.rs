@@ -157,6 +157,7 @@ impl Import<'_> {
             network,
             key,
             table: self.id,
+            altered_at: self.table.altered_at(),
             bar,
             window: Window::default(),
             guard: None.into(),

@@ -40,6 +40,8 @@ pub struct Sender<'a> {
     pub network: Hash,
     pub key: SecretKey,
     pub table: TableId,
+    /// When the table was last altered, by the catalogue that the file is read by.
+    pub altered_at: Height,
     pub bar: &'a ProgressBar,
     pub window: Window,
     /// Selects the rows that the plan was compared with, and says up to which version they are known.
@@ -163,11 +165,11 @@ impl Sender<'_> {
         });
         Ok(self
             .light_client
-            .sign(&self.key, TransactionBody { stamped_at: None, planned_at: None, reads, statements })
+            .sign(&self.key, TransactionBody { stamped_at: None, planned_at: Some(self.altered_at), reads, statements })
             .await?)
     }
 
-    /// Also returns the last rejection for being over the quota or beyond the key's scope, which is no fault of any line's.
+    /// Also returns the last rejection for being over the quota, beyond the key's scope or for an altered table, which is no fault of any line's.
     ///
     /// With `needs_guard`, a transaction that an earlier run signed without one is not sent again, but left to commit
     /// or to expire.
@@ -178,6 +180,10 @@ impl Sender<'_> {
                 Ending::Committed => {
                     self.guard.borrow_mut().iter_mut().for_each(|(_, known)| *known = receipt.version);
                     Fate::Committed(receipt.version)
+                }
+                Ending::Aborted(reason @ Reason::TableAltered { .. }) => {
+                    over_quota.set(Some(reason));
+                    Fate::Expired
                 }
                 Ending::Aborted(_) => {
                     self.is_overtaken.set(true);

@@ -32,6 +32,7 @@ use self::token::{Kind, Token};
 use crate::error::{Checked, Mistake, Span, excerpt};
 use crate::syntax::{Definition, Expr, Form, Item, Name, SchemaScript, Statement};
 use crate::{Dialect, TEXT_BYTES_MAX};
+pub use dumps::without_dump_spellings;
 pub use primary_keys::gather_primary_keys;
 
 const NAME_BYTES_MAX: usize = troth_model::Catalogue::NAME_BYTES_MAX;
@@ -100,7 +101,7 @@ pub fn select_list(text: &str) -> Checked<Vec<Item>> {
 }
 
 pub fn definitions(dialect: Dialect, text: &str) -> Checked<Vec<Definition>> {
-    let definitions = whole(dialect, &dumps::without_psql_guards(text), |input| {
+    let definitions = whole(dialect, text, |input| {
         script(
             input,
             |input| {

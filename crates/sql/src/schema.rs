@@ -65,7 +65,7 @@ impl Schema {
 
     /// Adds all of one file's definitions, or none.
     pub fn read(&mut self, text: &str) -> Result<(), SqlError> {
-        *self = self.clone().with(text).map_err(|mistake| mistake.within(text))?;
+        *self = self.clone().with(&grammar::without_dump_spellings(text)).map_err(|mistake| mistake.within(text))?;
         Ok(())
     }
 

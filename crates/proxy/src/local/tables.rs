@@ -145,7 +145,7 @@ impl Local<'_> {
             "pg_views" => views.map(|view| row![&*view.shape.name, OWNER, view.query]).collect(),
             "views" => views.map(|view| row![database, "public", &*view.shape.name, view.query]).collect(),
             "pg_attribute" => {
-                let attribute = |owner: i64, name: &str, n: i64, column: Option<&Column>| {
+                let attribute = |owner: i64, name: &str, n: i64, column: Option<&Column>, is_required: bool| {
                     let (oid, modifier) =
                         column.map_or((types::INT8.into(), -1), |column| objects.type_of(owner, n, column));
                     let size = i64::from(types::find(oid as u32).map_or(4, |known| known.size));
@@ -156,20 +156,20 @@ impl Local<'_> {
                         oid,
                         modifier,
                         size,
-                        column.is_some_and(|column| !column.nullable),
+                        is_required,
                         column.is_some_and(|column| column.default != troth_model::Value::Null)
                     ]
                 };
                 let indexed = indexes.flat_map(|Index { oid, table: (_, table), parts, .. }| {
                     parts.iter().zip(1..).map(move |((text, number), n)| {
                         match table.declared().get((*number as usize).wrapping_sub(1)) {
-                            Some(column) => attribute(*oid, &column.name, n, Some(column)),
-                            None => attribute(*oid, text, n, None),
+                            Some(column) => attribute(*oid, &column.name, n, Some(column), !column.nullable),
+                            None => attribute(*oid, text, n, None, false),
                         }
                     })
                 });
                 columns
-                    .map(|(oid, _, column, n)| attribute(oid, &column.name, n, Some(column)))
+                    .map(|(oid, table, column, n)| attribute(oid, &column.name, n, Some(column), is_required(table, n)))
                     .chain(indexed)
                     .collect()
             }
@@ -199,7 +199,7 @@ impl Local<'_> {
                         &*column.name,
                         n,
                         default(table, column),
-                        yes(column.nullable)
+                        yes(!is_required(table, n))
                     ];
                     [
                         place,
@@ -336,4 +336,10 @@ fn binary_functions(oid: i64, name: &str) -> Vec<Value> {
 /// Migration tools would drop whatever they do not know in `public`. They leave `pg_catalog` alone, and it is on every search path.
 fn schema_of(table: &troth_model::Table) -> (i64, &'static str) {
     if table.is_system() { (PG_CATALOG, "pg_catalog") } else { (PUBLIC, "public") }
+}
+
+/// Whether the column with this `number` is NOT NULL. `SET NOT NULL` counts once its job has checked every row.
+fn is_required(table: &troth_model::Table, number: i64) -> bool {
+    let id = troth_model::ColumnId(number as u8 + 1);
+    !table.columns[id.index()].nullable || table.rules.iter().any(|rule| rule.kind == RuleKind::not_null(id))
 }

@@ -13,7 +13,7 @@ const UNUSED_TYPES_MAX: usize = 64;
 
 impl Session<'_> {
     pub(super) fn define(&mut self, text: &str, tag: &str) -> Checked<()> {
-        if self.rows_of("SELECT member FROM troth_members LIMIT 2")?.is_none_or(|members| members.len() != 1) {
+        if !self.has_one_member()? {
             return Err(Problem::new("0A000", "the members of this network change its schema by a proposal").hint(
                 "Run migrations on `troth cluster up --dev`, and turn the result into a proposal with `troth schema diff`.",
             ));
@@ -34,6 +34,18 @@ impl Session<'_> {
         self.govern(Governance::Approve { proposal, relayed: Vec::new() })?;
         let enacted = self.govern(Governance::Enact { proposal })?;
         self.finish_jobs(enacted.version.0)
+    }
+
+    /// Django sends it just before a statement about the schema, which commits the writes and so checks their deferred keys.
+    pub(super) fn set_constraints(&mut self) -> Checked<()> {
+        if self.transaction.has_written() && !self.has_one_member()? {
+            return Err(Problem::unsupported("SET CONSTRAINTS after a write").hint("COMMIT checks deferred keys"));
+        }
+        Ok(())
+    }
+
+    fn has_one_member(&mut self) -> Checked<bool> {
+        Ok(self.rows_of("SELECT member FROM troth_members LIMIT 2")?.is_some_and(|members| members.len() == 1))
     }
 
     pub(super) fn warn_of_lasting_changes(&mut self) {

@@ -76,10 +76,7 @@ impl Session<'_> {
             Control::Fetch { cursor, rows } => return self.fetch(cursor, *rows, statement),
             Control::Nothing(tag) => tag,
             Control::Define(tag) => self.define(&statement.text, tag).and(Ok(tag))?,
-            Control::SetConstraints if self.transaction.has_written() => {
-                return Err(Problem::unsupported("SET CONSTRAINTS after a write").hint("COMMIT checks deferred keys"));
-            }
-            Control::SetConstraints => "SET CONSTRAINTS",
+            Control::SetConstraints => self.set_constraints().and(Ok("SET CONSTRAINTS"))?,
             Control::Prepare { .. } | Control::Declare { .. } | Control::Execute { .. } | Control::Copy(_) => {
                 unreachable!("each has its own body")
             }

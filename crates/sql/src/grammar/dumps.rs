@@ -1,11 +1,13 @@
 //! What `pg_dump --schema-only` writes beside the definitions, and its long way of declaring an identity column.
 
+use std::borrow::Cow;
+
 use winnow::Parser;
 use winnow::combinator::{alt, opt, preceded, repeat};
 use winnow::stream::Stream;
 
 use super::expression::type_name;
-use super::token::{Kind, Token};
+use super::token::{self, Kind, Token};
 use super::{Input, Parsed, Stop, bracketed, label, need, next, of_kind, symbol, table_name};
 
 /// They are about the session that loads a dump, or about how PostgreSQL stores it.
@@ -13,14 +15,40 @@ const SETTINGS: &str = "statement_timeout lock_timeout idle_in_transaction_sessi
     client_encoding standard_conforming_strings check_function_bodies xmloption client_min_messages row_security \
     default_tablespace default_table_access_method default_with_oids";
 
-/// `text` with spaces for the lines that keep psql from running commands, so that all else stays in its place.
-pub fn without_psql_guards(text: &str) -> String {
-    let is_guard = |line: &str| {
-        let key = line.strip_prefix("\\restrict ").or_else(|| line.strip_prefix("\\unrestrict "));
-        key.is_some_and(|key| key.trim_end().bytes().all(|byte| byte.is_ascii_alphanumeric()))
-    };
-    let blank = |line: &str| line.replace(|c: char| c != '\n', " ");
-    text.split_inclusive('\n').map(|line| if is_guard(line) { blank(line) } else { line.into() }).collect()
+/// How a dump spells `IN` and `NOT IN`, with what stands for that here. Each pair is equally long.
+const LISTS: [(&str, &str); 6] = [
+    ("= ANY ((ARRAY[", "IN    (       "),
+    ("<> ALL ((ARRAY[", "NOT IN (       "),
+    ("])::text[])", "          )"),
+    ("= ANY (ARRAY[", "IN    (      "),
+    ("<> ALL (ARRAY[", "NOT IN (      "),
+    ("])", " )"),
+];
+
+/// `text` without the two things in a dump that cannot be cut into tokens: psql's `\restrict` lines, and arrays that stand for
+/// `IN`. All else stays in its place, so errors point into the file. Any other text is returned as it is.
+pub fn without_dump_spellings(text: &str) -> Cow<'_, str> {
+    if token::tokens(text).is_ok() {
+        return text.into();
+    }
+    let (mut plain, mut rest) = (String::with_capacity(text.len()), text);
+    while let Some(first) = rest.chars().next() {
+        let through = |end: char| rest[1..].find(end).map_or(rest.len(), |place| place + 2);
+        let start = plain.len();
+        if rest.starts_with("\\restrict ") || rest.starts_with("\\unrestrict ") {
+            plain.push_str(&" ".repeat(rest.find('\n').unwrap_or(rest.len())));
+        } else if let Some((_, list)) = LISTS.iter().find(|(array, _)| rest.starts_with(array)) {
+            plain.push_str(list);
+        } else if first == '\'' || first == '"' {
+            plain.push_str(&rest[..through(first)]);
+        } else if rest.starts_with("--") {
+            plain.push_str(&rest[..through('\n')]);
+        } else {
+            plain.push(first);
+        }
+        rest = &rest[plain.len() - start..];
+    }
+    plain.into()
 }
 
 /// A statement that means nothing to Troth. A sequence matters only once a column takes its default from it.
@@ -38,7 +66,7 @@ pub fn ignored(input: &mut Input) -> Parsed<()> {
             of_kind(Kind::Text).verify(|it: &&Token| it.text == "'search_path'"),
         )
             .void(),
-        ("alter", relation, table_name, "owner", "to").void(),
+        ("alter", relation, opt(super::schema), super::name, "owner", "to").void(),
         ("alter", "sequence", table_name, "owned", "by").void(),
         ("comment", "on", "schema").void(),
         ("create", "sequence", table_name, sequence_options, winnow::combinator::peek(symbol(";"))).void(),

@@ -295,8 +295,9 @@ fn psql_lists_and_describes_tables() {
         let said = said(Command::new("psql").args(["-XA", &proxy.url(), "-c", command]));
         assert!(lines.iter().all(|line| said.ok().contains(line)), "wanted {lines:?} in {}", said.out);
     };
-    shows(r"\dt", &["public|Odd things|table", "public|entries|table", "public|funds|table", "(20 rows)"]);
-    shows(r"\d+", &["public|troth_receipts|table"]);
+    shows(r"\dt", &["public|Odd things|table", "public|entries|table", "public|funds|table", "(4 rows)"]);
+    shows(r"\dt+ troth_*", &["pg_catalog|troth_receipts|table", "(16 rows)"]);
+    proxy.psql("SELECT count(*) FROM pg_catalog.troth_receipts").ok();
     shows(
         r"\d entries",
         &[
