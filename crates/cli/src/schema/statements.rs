@@ -1,6 +1,6 @@
 //! The parts of a catalogue as the SQL that declares them. Two parts are the same if their SQL is, whatever their names.
 
-use crate::sql::describe;
+use troth_describe::schema as describe;
 use troth_model::{Catalogue, Column, ColumnId, Era, Index, Rule, RuleKind, Table, Term, Type, View};
 use troth_sql::{quoted_name, spell};
 

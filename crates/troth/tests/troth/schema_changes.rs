@@ -156,8 +156,9 @@ fn alterations_are_shown_by_the_names_of_their_time_and_end_the_subscriptions_th
     let mut site = Site::new();
     site.write("schema.sql", "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)");
     site.up(&["--servers", "4", "--schema", "schema.sql"]);
-    let unconcerned = crate::watch::Watcher::start(&site, "ids", &[], "SELECT id FROM t");
-    let _concerned = crate::watch::Watcher::start(&site, "values", &[], "SELECT a FROM t");
+    let options = ["--network", "net/network.json"];
+    let unconcerned = crate::watch::Watcher::start(&site, "ids", &options, "SELECT id FROM t");
+    let _concerned = crate::watch::Watcher::start(&site, "values", &options, "SELECT a FROM t");
     let changes =
         "ALTER TABLE t DROP a; ALTER TABLE t RENAME b TO a; ALTER TABLE t ALTER a SET DEFAULT 5, ADD c INT DEFAULT 6";
     let id = propose(&site, changes);
