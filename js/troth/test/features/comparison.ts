@@ -151,7 +151,8 @@ export class Comparison {
     const client = await this.#clientOr(own, statements);
     let result = await client.run(statements, beforeCommit);
     // A client that has missed an alteration of the table is told to begin again, and knows the schema from then on.
-    if ("error" in result && result.error.includes("has been altered")) result = await client.run(statements, beforeCommit);
+    if ("error" in result && result.error.includes("has been altered"))
+      result = await client.run(statements, beforeCommit);
     this.#compareResults(result, await runOn(this.postgres, statements, beforeCommit));
     await this.#afterWrite(result);
   }
