@@ -169,7 +169,7 @@ fn alterations_are_shown_by_the_names_of_their_time_and_end_the_subscriptions_th
     let written = site.sql_with(&["--home", "new"], "INSERT INTO t (id, a) VALUES (1, 2)").expect("committed");
     assert_eq!(site.rows("SELECT * FROM t"), json!([[1, 2, 6]]));
     assert_eq!(unconcerned.record(&site, &written["height"]).len(), 1);
-    until("the subscription has ended", || site.read("values.notes").contains("changed the columns"));
+    until("the subscription has ended", || site.read("values").contains("changed the columns"));
 
     pass(&site, "ALTER TABLE t RENAME a TO z; ALTER TABLE t RENAME TO u; DROP TABLE u");
     let shown = proposal(&site, &format!("show {id}")).stdout;
