@@ -43,6 +43,7 @@ Validators cannot tell what a view reads. The proposer's client finds out by cut
 
 - A dropped table keeps `OWNED BY`. Without it, any member could erase any row's text.
 - The shape of a dropped materialized view was derived from its table, and would have stopped every validator once one of its columns became nullable.
+- A compound plan holds every table, so comparing plans across two catalogues took each view with a subquery for a dependant, which `CASCADE` would have dropped. The seeded test found it.
 - A clone's heights start again, so it drops the roles that hold a height.
 - A replica recognised tables and columns by name, and would have kept the old rows under a name that had passed on. It now records their ids.
 - `DROP NOT NULL` cannot keep an index, whose summaries have no count of NULLs, so it builds the index again. It refuses one that a `UNIQUE` needs, which would not be enforced meanwhile.
@@ -54,3 +55,6 @@ The network's own tables went to `pg_catalog` and not to a schema of their own, 
 `troth schema diff` finds one difference at a time and tries the statement by the validators' own code, so it needs no model of dependencies, and ends only when nothing differs.
 
 `DROP TABLE ... PURGE` was left out, since no vote should remove an audit trail.
+
+Django 5.2 ran its own 18 migrations and three of an application, which dropped, renamed and widened. Alembic ran two that it had generated. Both stop at a migration backwards that narrows a type.
+Of the 36 calls of Django's ORM that had been listed, 32 work. The rest give an id, or use `statement_timestamp()`, `array_agg` or full-text search.

@@ -22,7 +22,7 @@ impl Draft<'_> {
             if self.catalogue.tables()[usize::from(id.0)].is_dropped() {
                 continue;
             }
-            let views = dependent_views(&self.catalogue, &self.catalogue, Dependency::Table(id));
+            let views = dependent_views(&self.catalogue, Dependency::Table(id));
             let keys = self.foreign_keys_to(id, None).into_iter().filter(|(child, _)| *child != id).collect::<Vec<_>>();
             let foreign = keys.iter().filter(|(child, _)| !ids.contains(child)).map(|(_, key)| key);
             refuse_dependent(name, cascade, views.iter().chain(foreign).next())?;
@@ -74,7 +74,7 @@ impl Draft<'_> {
             let place = self.catalogue.annotations().views.iter().position(|view| view.name == name.text && is_plain);
             let missing = || name.span.mistake(format!("there is no view `{}`", name.text), "\\dt lists the views");
             let id = ViewId(place.ok_or_else(|| missing().of(ErrorKind::UnknownTable))? as u32);
-            let views = dependent_views(&self.catalogue, &self.catalogue, Dependency::View(id));
+            let views = dependent_views(&self.catalogue, Dependency::View(id));
             refuse_dependent(name, cascade, views.iter().find(|view| names.iter().all(|name| name.text != **view)))?;
             dropped.extend(views.into_iter().chain([name.text.clone()]));
         }
@@ -116,21 +116,22 @@ impl Draft<'_> {
         roles.push((Some(column), troth_model::Role::Dropped));
         roles.sort();
         let Ok(marked) = renamed.evolve(renamed.rules(), tables) else { return Vec::new() };
-        let mut views = dependent_views(&self.catalogue, &marked, Dependency::Column(renaming.table, column));
+        let mut views = dependent_views(&marked, Dependency::Column(renaming.table, column));
         let table = &self.catalogue.tables()[usize::from(renaming.table.0)];
         views.extend(table.view_that_reads(column).map(|view| view.name.clone()));
         for (id, view) in (0..).map(ViewId).zip(&self.catalogue.annotations().views) {
             if views.contains(&view.name) {
-                views.extend(dependent_views(&self.catalogue, &self.catalogue, Dependency::View(id)));
+                views.extend(dependent_views(&self.catalogue, Dependency::View(id)));
             }
         }
         views
     }
 }
 
-/// The views that mean something else under `after`, once that has lost the way to `dependency`, than under `before`.
-fn dependent_views(before: &Catalogue, after: &Catalogue, dependency: Dependency) -> Vec<String> {
-    let after = after.with_views_unbound_from(dependency);
+/// The views that mean something else once they have lost the way to `dependency`. A compound plan holds all the tables, so both
+/// plans must be made from the same ones.
+fn dependent_views(before: &Catalogue, dependency: Dependency) -> Vec<String> {
+    let after = before.with_views_unbound_from(dependency);
     let plan =
         |name: &str, catalogue| match crate::parse(&format!("SELECT * FROM {}", quoted_name(name)), &[], catalogue) {
             Ok(Command::Select(plan)) => Some(plan),

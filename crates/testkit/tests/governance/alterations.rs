@@ -104,6 +104,23 @@ fn a_dropped_column_takes_its_own_constraints_with_it_and_stays_readable() {
 }
 
 #[test]
+fn only_the_views_that_read_a_column_depend_on_it() {
+    for (query, reads_rent) in [
+        ("id FROM notes WHERE EXISTS (SELECT 1 FROM sales WHERE shop = owner)", false),
+        ("id FROM shops s WHERE EXISTS (SELECT 1 FROM sales WHERE shop = s.id) UNION SELECT 1", false),
+        ("id, 'rent' AS rent, rank() OVER (ORDER BY name) FROM shops", false),
+        ("id FROM notes WHERE EXISTS (SELECT 1 FROM shops WHERE rent = owner)", true),
+        ("id FROM (SELECT id, 1 AS rent FROM notes) n WHERE EXISTS (SELECT 1 FROM shops WHERE rent = 2)", true),
+        ("name FROM shops NATURAL JOIN (SELECT owner AS rent FROM notes) n", true),
+        ("* FROM shops", true),
+    ] {
+        let mut network = Network::of_shops();
+        network.pass(&format!("CREATE VIEW v AS SELECT {query}; ALTER TABLE shops DROP rent CASCADE"));
+        assert_eq!(network.chain.catalogue().annotations().view("v").is_none(), reads_rent, "{query}");
+    }
+}
+
+#[test]
 fn a_dropped_column_that_the_primary_index_summarises_gets_a_filler() {
     let mut network = Network::new();
     network.pass(
