@@ -43,7 +43,7 @@ Validators cannot tell what a view reads. The proposer's client finds out by cut
 
 - A dropped table keeps `OWNED BY`. Without it, any member could erase any row's text.
 - The shape of a dropped materialized view was derived from its table, and would have stopped every validator once one of its columns became nullable.
-- A compound plan holds every table, so comparing plans across two catalogues took each view with a subquery for a dependant, which `CASCADE` would have dropped. The seeded test found it.
+- A compound plan holds its whole catalogue, so comparing plans took each view with a subquery for a dependant, which `CASCADE` would have dropped. The seeded test found it.
 - A clone's heights start again, so it drops the roles that hold a height.
 - A replica recognised tables and columns by name, and would have kept the old rows under a name that had passed on. It now records their ids.
 - `DROP NOT NULL` cannot keep an index, whose summaries have no count of NULLs, so it builds the index again. It refuses one that a `UNIQUE` needs, which would not be enforced meanwhile.

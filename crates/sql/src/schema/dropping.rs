@@ -3,6 +3,8 @@
 //! As in PostgreSQL, an object takes its own indexes and constraints with it, and views and foreign keys only with CASCADE. Each
 //! of those becomes an edit of its own, so the members see all that they approve.
 
+use std::sync::Arc;
+
 use troth_model::{
     Alteration, Catalogue, ColumnId, Dependency, Era, Renaming, RuleKind, SchemaChange, SchemaEdit, Table, TableId,
     ViewId,
@@ -128,13 +130,19 @@ impl Draft<'_> {
     }
 }
 
-/// The views that mean something else once they have lost the way to `dependency`. A compound plan holds all the tables, so both
-/// plans must be made from the same ones.
+/// The views that mean something else once they have lost the way to `dependency`.
 fn dependent_views(before: &Catalogue, dependency: Dependency) -> Vec<String> {
     let after = before.with_views_unbound_from(dependency);
     let plan =
         |name: &str, catalogue| match crate::parse(&format!("SELECT * FROM {}", quoted_name(name)), &[], catalogue) {
-            Ok(Command::Select(plan)) => Some(plan),
+            Ok(Command::Select(mut plan)) => {
+                // A compound plan holds its whole catalogue, which is no part of what it means.
+                plan.compound
+                    .iter_mut()
+                    .filter_map(Arc::get_mut)
+                    .for_each(|compound| compound.catalogue = before.clone());
+                Some(plan)
+            }
             _ => None,
         };
     let names = before.annotations().listed_views().map(|view| &view.name);

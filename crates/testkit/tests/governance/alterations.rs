@@ -117,6 +117,8 @@ fn only_the_views_that_read_a_column_depend_on_it() {
         let mut network = Network::of_shops();
         network.pass(&format!("CREATE VIEW v AS SELECT {query}; ALTER TABLE shops DROP rent CASCADE"));
         assert_eq!(network.chain.catalogue().annotations().view("v").is_none(), reads_rent, "{query}");
+        network.pass("CREATE VIEW other AS SELECT 1 WHERE EXISTS (SELECT 1 FROM notes); DROP VIEW towns; DROP TABLE shops CASCADE");
+        assert!(network.chain.catalogue().annotations().view("other").is_some());
     }
 }
 
