@@ -58,3 +58,16 @@ The network's own tables went to `pg_catalog` and not to a schema of their own, 
 
 Django 5.2 ran its own 18 migrations and three of an application, which dropped, renamed and widened. Alembic ran two that it had generated. Both stop at a migration backwards that narrows a type.
 Of the 36 calls of Django's ORM that had been listed, 32 work. The rest give an id, or use `statement_timestamp()`, `array_agg` or full-text search.
+
+## An independent review
+
+**What broke.**
+
+- A vote could change a past answer without a word. It could rename a table and give its name to a view of chosen rows, or replace a view, and `AS OF` then answered by the newcomer. Only tables and columns had been dated. A view now gets `NamedSince` too, and a dropped one keeps the hash of its name. The name of a dropped materialized view is still not remembered.
+- After DDL, the proxy answered `ROLLBACK` with its tag and a notice, which most drivers discard, and an error outside `BEGIN` did not mention what stayed. Both are now errors that say so, and neither is of class 40, after which programs would run everything again.
+- `ADD ... NOT NULL` on a table with rows failed and left its column, so the corrected migration failed too. The proxy now looks for a row first. A proposal cannot, since rows may come before it is enacted.
+- The proxy signed a write with the catalogue that it had by then, which another session may have advanced since the write was bound. Validators then took a stale write for a fresh one. It now keeps the height from the binding.
+- The proxy sent a whole `BATCH` again if it failed after one of its writes had been aborted as `table_altered`, although earlier ones had committed.
+- A computed `UPDATE` or `DELETE` that found no row became no statement, and so passed a `REVOKE`. It now stays a statement if it is revoked.
+
+**What held.** Packed images, bulk loads and the jobs' scans move stored bytes or decode them through `row`, so fills need nothing there.

@@ -124,7 +124,7 @@ impl Connection<'_> {
     fn report(&mut self, result: Checked<()>) {
         self.pass_on_notices();
         if let Err(problem) = result {
-            self.session.fail();
+            let problem = self.session.fail(problem);
             self.wire.send(ErrorResponse::new(problem.fields("ERROR")));
             let _ = self.wire.flush();
         }

@@ -96,6 +96,13 @@ impl Problem {
         Self { hint: Some(hint.to_string()), ..self }
     }
 
+    /// For an error that ends a transaction of which a part has committed. After one of class 40, programs would run all of it again.
+    pub fn with_lasting_changes(self) -> Self {
+        let stays = "its changes to the schema, and its writes before the last of them, have committed and stay";
+        let code = if self.code.starts_with("40") { "2D000" } else { self.code };
+        Self { code, message: format!("{}; the transaction is not undone: {stays}", self.message), ..self }
+    }
+
     /// For a statement that came after `text` in one message.
     pub fn after(self, text: &str) -> Self {
         Self { position: self.position.map(|position| position + text.chars().count()), ..self }

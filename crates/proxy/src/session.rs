@@ -20,7 +20,7 @@ use super::{
 };
 use pgwire::messages::response::TransactionStatus;
 use std::{collections::HashMap, mem, rc::Rc};
-use troth_model::{Datum, Governance, Statement};
+use troth_model::{Datum, Governance, Height, Statement};
 use troth_sql::Command;
 
 const PORTALS_MAX: usize = 64;
@@ -38,6 +38,8 @@ pub struct Session<'a> {
     transaction: Transaction,
     /// The `CREATE TYPE` statements that no column has used yet. A catalogue holds an enumeration only in its columns.
     unused_types: Vec<String>,
+    /// Whether a statement about the schema has committed a part of the present transaction.
+    has_lasting_changes: bool,
 }
 
 /// A statement with its values. A cursor is one too.
@@ -102,6 +104,7 @@ impl<'a> Session<'a> {
             settings,
             transaction,
             unused_types,
+            has_lasting_changes: false,
         }
     }
 
@@ -129,13 +132,15 @@ impl<'a> Session<'a> {
         if self.transaction.is_block { Ok(()) } else { self.transaction.check_key(&mut self.ledger) }
     }
 
-    /// After any error, nothing that the transaction wrote may commit.
-    pub fn fail(&mut self) {
+    /// After any error, nothing that the transaction wrote may commit. Returns what the client is to be told.
+    pub fn fail(&mut self, problem: Problem) -> Problem {
         self.ledger.forget_wait();
         self.transaction.has_failed = true;
-        if !self.transaction.is_block {
-            self.roll_back();
+        if self.transaction.is_block {
+            return problem;
         }
+        self.roll_back();
+        if mem::take(&mut self.has_lasting_changes) { problem.with_lasting_changes() } else { problem }
     }
 
     /// Opens a transaction that lasts until COMMIT or ROLLBACK.
@@ -155,6 +160,7 @@ impl<'a> Session<'a> {
     fn note_commit(&mut self) {
         self.settings.commit();
         self.portals_committed = self.portals_opened;
+        self.has_lasting_changes = false;
     }
 
     fn roll_back(&mut self) {
@@ -260,8 +266,8 @@ impl<'a> Session<'a> {
                 let is_alone = is_last && !self.transaction.has_written() && !self.transaction.has_read();
                 let altered_at = self.ledger.catalogue().altered_at();
                 let progress = match self.on_ledger(statement, values, is_last) {
-                    // Its receipt has brought the catalogue that it lacked.
-                    Err(_) if is_alone && self.ledger.was_outdated() => {
+                    // Its receipt has brought the catalogue that it lacked. A BATCH that has written has another code.
+                    Err(problem) if problem.code == "40001" && is_alone && self.ledger.was_outdated() => {
                         self.ledger.back_off()?;
                         self.on_ledger(statement, values, is_last)
                     }
@@ -337,12 +343,18 @@ impl<'a> Session<'a> {
     fn on_ledger(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
         self.ledger.takes_last_known &= is_last && matches!(statement.body, Body::Ledger { is_query: true, .. });
         let (zone, now) = (statement.zone_in(self.settings.zone()), self.transaction.now);
-        let bind = || statement.command(values, zone, now, &self.ledger.catalogue());
+        // Another session may bring a newer catalogue at any time, so a write is signed with the one that it was bound to.
+        let bind = || {
+            let catalogue = self.ledger.catalogue();
+            let (command, needs_newest) = statement.command(values, zone, now, &catalogue)?;
+            Checked::Ok(((command, catalogue.altered_at()), needs_newest))
+        };
         let command = bind();
         let needs_newest = command.as_ref().map_or_else(|problem| problem.may_be_outdated, |&(_, needs)| needs);
-        let (command, _) = if needs_newest && self.ledger.refresh_catalogue()?? { bind() } else { command }?;
+        let ((command, planned_at), _) =
+            if needs_newest && self.ledger.refresh_catalogue()?? { bind() } else { command }?;
         let verb = match command {
-            Command::Write(statements) => return self.write(statements, is_last).map(Progress::Done),
+            Command::Write(statements) => return self.write(statements, planned_at, is_last).map(Progress::Done),
             Command::PlannedWrite(plan) => return self.planned_write(plan, is_last),
             Command::Batches(batches) => return self.write_in_batches(*batches, is_last),
             Command::Select(_) => "SELECT",
@@ -358,7 +370,7 @@ impl<'a> Session<'a> {
     }
 
     /// Returns its tag.
-    fn write(&mut self, statements: Vec<Statement>, is_last: bool) -> Checked<String> {
+    fn write(&mut self, statements: Vec<Statement>, planned_at: Height, is_last: bool) -> Checked<String> {
         let verb = match statements.first() {
             Some(Statement::Insert { .. } | Statement::Upsert(_) | Statement::ReserveIds { .. }) => "INSERT",
             Some(Statement::Update { .. }) => "UPDATE",
@@ -376,9 +388,10 @@ impl<'a> Session<'a> {
         };
         self.check_may_write(verb)?;
         let count = if is_last && !self.transaction.has_written() {
-            self.write_and_commit(statements)?
+            self.write_and_commit(statements, planned_at)?
         } else {
             let count = self.transaction.write(&mut self.ledger, statements, self.settings.is_repeatable())?;
+            self.transaction.note_plan(planned_at);
             self.ledger.warrant = UNSENT.into();
             count
         };
@@ -390,9 +403,10 @@ impl<'a> Session<'a> {
     }
 
     /// Commits a transaction's only write, and returns how many rows it wrote.
-    fn write_and_commit(&mut self, statements: Vec<Statement>) -> Checked<u64> {
+    fn write_and_commit(&mut self, statements: Vec<Statement>, planned_at: Height) -> Checked<u64> {
         let (catalogue, is_repeatable) = (self.ledger.catalogue(), self.settings.is_repeatable());
         let mut transaction = self.end();
+        transaction.note_plan(planned_at);
         // The history would count the rows of a cascade into the same table too.
         let cascades_home = |write: &Statement| {
             catalogue.cascades_of(write).into_iter().any(|table| Some(table) == write.written_table())

@@ -33,8 +33,6 @@ pub struct Transaction {
     pub has_failed: bool,
     /// Whether a query or a write has run in it. From then on its modes are fixed.
     pub has_run: bool,
-    /// Whether it has changed the schema, which has also committed the writes before that.
-    pub has_defined: bool,
     /// It is settled by the first query, or a later one could go back in time.
     pub is_repeatable: Option<bool>,
     /// What `now()` gives while its queries show different heights. It is the date of the first.
@@ -62,6 +60,8 @@ struct Savepoint {
     effects: usize,
     changed_settings: usize,
     opened_portals: u64,
+    /// Whether something that came after it has committed.
+    is_out_of_reach: bool,
 }
 
 /// The outcome of a query or a write.
@@ -367,10 +367,20 @@ impl Transaction {
     pub fn commit_so_far(&mut self, ledger: &mut Ledger) -> Checked<()> {
         let mut savepoints = std::mem::take(&mut self.savepoints);
         savepoints.iter_mut().for_each(|savepoint| (savepoint.statements, savepoint.effects) = (0, 0));
-        let next = Self { is_block: self.is_block, has_defined: true, savepoints, ..Self::default() };
+        let next = Self { is_block: self.is_block, savepoints, ..Self::default() };
         let committed = std::mem::replace(self, next).commit(ledger);
         // Its writes are gone, so no rollback to a savepoint may go on as if they were there.
         committed.inspect_err(|_| self.savepoints.clear())
+    }
+
+    /// From here on, a rollback to any of its savepoints fails.
+    pub fn put_savepoints_out_of_reach(&mut self) {
+        self.savepoints.iter_mut().for_each(|savepoint| savepoint.is_out_of_reach = true);
+    }
+
+    /// See [`TransactionBody::note_plan`].
+    pub fn note_plan(&mut self, altered_at: Height) {
+        self.intent.note_plan(altered_at);
     }
 
     pub fn save(&mut self, name: &str, changed_settings: usize, opened_portals: u64) -> Checked<()> {
@@ -380,7 +390,14 @@ impl Transaction {
             return Err(Problem::new("54000", "there are too many savepoints, or this one's name is too long"));
         }
         let (statements, effects) = (self.writes(), self.effects.writes());
-        self.savepoints.push(Savepoint { name: name.into(), statements, effects, changed_settings, opened_portals });
+        self.savepoints.push(Savepoint {
+            name: name.into(),
+            statements,
+            effects,
+            changed_settings,
+            opened_portals,
+            is_out_of_reach: false,
+        });
         Ok(())
     }
 
@@ -391,7 +408,11 @@ impl Transaction {
     /// Returns how many changes to settings, and how many portals, came before the savepoint.
     pub fn roll_back_to(&mut self, name: &str) -> Checked<(usize, u64)> {
         let place = self.savepoint(name)?;
-        let Savepoint { statements, effects, changed_settings, opened_portals, .. } = self.savepoints[place];
+        let Savepoint { statements, effects, changed_settings, opened_portals, is_out_of_reach, .. } =
+            self.savepoints[place];
+        if is_out_of_reach {
+            return Err(Problem::new("2D000", "a change of the schema has committed what came after that savepoint"));
+        }
         self.intent.statements.truncate(statements);
         self.effects.truncate(effects);
         self.savepoints.truncate(place + 1);

@@ -34,7 +34,7 @@ mod zone;
 use std::cell::RefCell;
 use std::ops::Range;
 
-use troth_model::{Alphabet, Catalogue, Column, ColumnId, Datum, Rules, Table, TableId, Type};
+use troth_model::{Alphabet, Catalogue, Column, ColumnId, Datum, Height, Rules, Table, TableId, Type};
 
 use self::zone::Calendar;
 use crate::error::{Checked, ErrorKind, one_of};
@@ -70,11 +70,12 @@ pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Ca
 }
 
 fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<(Command, bool)> {
-    let noted = RefCell::default();
+    let (noted, reused_name) = (RefCell::default(), RefCell::default());
     let binder = Binder {
         all_tables: catalogue.tables(),
         rules: catalogue.rules(),
         labels_as_text: Some(&noted),
+        reused_name: Some(&reused_name),
         is_write: !statement.is_query(),
         ..binder
     };
@@ -82,6 +83,7 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         Statement::Select(select) | Statement::Explain(select) => {
             let mut plan = binder.select(select, catalogue)?;
             plan.labels_as_text = noted.borrow().clone();
+            plan.reused_name = reused_name.take();
             if let Statement::Select(_) = statement { Command::Select(plan) } else { Command::Explain(plan) }
         }
         _ => other_than_query(binder, statement, catalogue)?,
@@ -149,6 +151,8 @@ pub struct Binder<'a> {
     is_frozen: bool,
     /// Collects [`crate::Plan::labels_as_text`].
     labels_as_text: Option<&'a RefCell<Vec<Type>>>,
+    /// Collects [`crate::Plan::reused_name`].
+    reused_name: Option<&'a RefCell<Option<(Height, String)>>>,
     /// Present if the statement is only being described.
     unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
@@ -197,6 +201,7 @@ impl<'a> Binder<'a> {
             is_write: false,
             is_frozen: false,
             labels_as_text: None,
+            reused_name: None,
             unbound: None,
             tables: Vec::new(),
             width: 0,
@@ -248,6 +253,7 @@ impl<'a> Binder<'a> {
             is_write: self.is_write,
             is_frozen: self.is_frozen,
             labels_as_text: self.labels_as_text,
+            reused_name: self.reused_name,
             unbound: self.unbound,
             parameters: self.parameters,
             reach: self.reach,

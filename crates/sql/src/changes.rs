@@ -109,6 +109,7 @@ fn check_watchable(plan: &Plan) -> Result<(), Unwatchable> {
         limit,
         compound,
         labels_as_text: _,
+        reused_name: _,
         provenance: _,
     } = plan;
     if compound.is_some() {

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use troth_model::{Catalogue, ColumnId, Condition, Moment, Scan, Table, TableId, Timestamp, Type};
+use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Scan, Table, TableId, Timestamp, Type};
 
 use crate::{Compound, Formula, Kind, Operand, Provenance};
 
@@ -36,6 +36,8 @@ pub struct Plan {
     pub compound: Option<Arc<Compound>>,
     /// The enumerations whose labels it treats as text, in a LIKE or a cast. It is void once one of them has gained a label.
     pub labels_as_text: Vec<Type>,
+    /// Of the views that it names, the one that has most lately taken its name from another, and the height of that.
+    pub reused_name: Option<(Height, String)>,
     /// Without this it is never planned again, and goes on reading the columns that it knows.
     pub provenance: Option<Provenance>,
 }
@@ -151,6 +153,7 @@ impl Plan {
         limit: None,
         compound: None,
         labels_as_text: Vec::new(),
+        reused_name: None,
         provenance: None,
     };
 

@@ -126,6 +126,11 @@ impl WritePlan {
         plan.source.iter_mut().for_each(|source| source.query.set_now(now));
     }
 
+    /// When its table had last been altered, by the catalogue that planned it.
+    pub fn altered_at(&self) -> Height {
+        self.table.altered_at()
+    }
+
     /// Whether it would write other rows if its table gained or lost a UNIQUE.
     pub fn rests_on_constraints(&self) -> bool {
         self.on_conflict.as_ref().is_some_and(|conflict| conflict.rests_on_constraints)

@@ -202,10 +202,12 @@ impl Answer {
 
     /// Call it with the catalogue and the height of each reply. See [`Plan::check_names_at`].
     pub fn check_names(&self, height: Height, catalogue: &Catalogue) -> Result<(), AnswerError> {
-        if self.whole_plan().as_of == Moment::Now || catalogue.altered_at() == Height(0) {
+        if self.whole_plan().as_of == Moment::Now || !self.whole_plan().may_have_reused_names(catalogue) {
             return Ok(());
         }
-        self.plan.check_names_at(height, catalogue).map_err(|error| AnswerError::Sql(error.into()))
+        let checked =
+            self.whole_plan().check_views_at(height).and_then(|()| self.plan.check_names_at(height, catalogue));
+        checked.map_err(|error| AnswerError::Sql(error.into()))
     }
 
     /// The plan of the whole query, which it was started with.

@@ -18,6 +18,7 @@ use crate::{
     RuleKind, Table, TableId, Type, Uuid, Value, View, digest, reason::Name, system,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeSet;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
@@ -174,7 +175,8 @@ impl Alteration {
                 annotations.views.push(View::new(name, columns.clone(), query, Some(&binding)));
             }
             Self::DropView { name } => {
-                annotations.view(name).filter(|_| catalogue.materialized_view_named(name).is_none())?;
+                let view = annotations.views.iter_mut().find(|view| view.name == *name && !name.is_empty());
+                view.filter(|_| catalogue.materialized_view_named(name).is_none())?.give_role(Role::former_name(name));
                 annotations.drop_view(name);
             }
             Self::Comment(comment @ Comment { relation, column, text }) => {
@@ -306,15 +308,23 @@ impl Role {
     }
 }
 
-/// Gives [`Role::NamedSince`] to each of `tables` and their columns whose name is new, and has been another's.
-pub(super) fn date_reused_names(old: &[Table], tables: &mut [Table], height: Height) {
+/// Gives [`Role::NamedSince`] to each of `tables`, their columns and the `views` whose name is not as in `old`, and has been another's.
+pub(super) fn date_reused_names(old: &Catalogue, tables: &mut [Table], views: &mut [View], height: Height) {
+    let of_views = BTreeSet::from_iter(views.iter().filter(|view| view.name.is_empty()).flat_map(View::roles));
+    for view in views.iter_mut().skip(old.annotations().views.len()) {
+        let former = Role::former_name(&view.name);
+        if of_views.contains(&former) || tables.iter().any(|table| table.roles.contains(&(None, former))) {
+            view.give_role(Role::NamedSince(height));
+        }
+    }
     for place in 0..tables.len() {
-        let (before, table) = (old.get(place), &tables[place]);
+        let (before, table) = (old.tables().get(place), &tables[place]);
         let mut reused = Vec::new();
         if before.is_none_or(|before| before.name != table.name) {
-            let former = (None, Role::former_name(&table.name));
-            let is_other_holder = |(n, other): (usize, &Table)| n != place && other.roles.contains(&former);
-            reused.extend(tables.iter().enumerate().any(is_other_holder).then_some(None));
+            let former = Role::former_name(&table.name);
+            let is_other_holder = |(n, other): (usize, &Table)| n != place && other.roles.contains(&(None, former));
+            let is_reused = of_views.contains(&former) || tables.iter().enumerate().any(is_other_holder);
+            reused.extend(is_reused.then_some(None));
         }
         for (id, column) in table.visible_columns().filter(|_| !table.roles.is_empty()) {
             if before.and_then(|before| before.columns.get(id.index())).is_none_or(|old| old.name != column.name) {

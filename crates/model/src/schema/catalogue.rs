@@ -185,6 +185,7 @@ impl Catalogue {
         // Heights start again.
         self.tables.iter_mut().for_each(|table| table.roles.retain(|(_, role)| !role.has_height()));
         let mut annotations = self.annotations.clone();
+        annotations.views.iter_mut().for_each(|view| view.change_roles(|roles| roles.retain(|it| !it.has_height())));
         for view in annotations.views.iter_mut().filter(|view| view.binding.is_none()) {
             for (table, width) in (0..).map(TableId).zip(widths(&self.tables)) {
                 let seen = self.width_seen_by(view, table);

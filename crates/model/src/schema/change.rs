@@ -144,7 +144,7 @@ pub struct Stage<'a> {
 impl Stage<'_> {
     fn apply(self, catalogue: &Catalogue, height: Height) -> Result<Catalogue, Reason> {
         let invalid = Reason::InvalidSchemaEdit { number: self.first };
-        let (mut tables, annotations) = match self.edits {
+        let (mut tables, mut annotations) = match self.edits {
             [SchemaEdit::Alter(alteration)] => alteration.apply(catalogue, height, invalid.clone())?,
             _ => self.add_and_remove(catalogue)?,
         };
@@ -158,7 +158,7 @@ impl Stage<'_> {
         if tables.len() > Catalogue::TABLES_MAX.max(catalogue.tables().len()) {
             return Err(Reason::SchemaTooLarge);
         }
-        date_reused_names(catalogue.tables(), &mut tables, height);
+        date_reused_names(catalogue, &mut tables, &mut annotations.views, height);
         catalogue.evolve_with(catalogue.rules(), tables, annotations).map_err(|_| Reason::SchemaTooLarge)
     }
 

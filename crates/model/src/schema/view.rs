@@ -114,6 +114,20 @@ impl View {
         self.binding.as_ref().map(|bytes| wire::decode(bytes, bytes.len(), "binding").unwrap_or_default())
     }
 
+    pub fn roles(&self) -> Vec<Role> {
+        self.binding().unwrap_or_default().roles
+    }
+
+    pub(super) fn give_role(&mut self, role: Role) {
+        self.change_roles(|roles| roles.insert(roles.partition_point(|own| *own < role), role));
+    }
+
+    pub(super) fn change_roles(&mut self, change: impl FnOnce(&mut Vec<Role>)) {
+        let Some(mut binding) = self.binding() else { return };
+        change(&mut binding.roles);
+        self.binding = Some(wire::encode(&binding));
+    }
+
     /// Under rules 2 and 3, call this before the view's schema file adds a column to `table`, which has `width` so far.
     pub fn note_width(&mut self, table: TableId, width: usize) {
         if self.noted_width(table).is_none() {

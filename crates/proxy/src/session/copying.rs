@@ -68,13 +68,13 @@ impl Session<'_> {
             let Command::Write(mut statements) = command else { unreachable!("an INSERT is a write") };
             let Some(Statement::Insert { table, rows }) = statements.pop() else { unreachable!("it is an INSERT") };
             bytes += wire::encode(&rows[0]).len();
-            target = Some(table);
+            target = target.or_else(|| Some((table, catalogue.altered_at())));
             all_rows.extend(rows);
             if bytes > SignedTransaction::BYTES_MAX { Err(transaction::too_large()) } else { Ok(()) }
         })?;
         let tag = format!("COPY {}", all_rows.len());
-        if let Some(table) = target {
-            self.write(vec![Statement::Insert { table, rows: all_rows }], is_last)?;
+        if let Some((table, planned_at)) = target {
+            self.write(vec![Statement::Insert { table, rows: all_rows }], planned_at, is_last)?;
             self.show_warrant();
         }
         Ok(Progress::Done(tag))

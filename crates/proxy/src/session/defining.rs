@@ -2,12 +2,15 @@
 //!
 //! On a network of one member, that member's word is a supermajority. So the proxy proposes, approves and enacts each statement,
 //! and runs its jobs, before it answers. That cannot be undone, so as in MySQL it also commits what the transaction wrote before.
+//! A later rollback then fails, since few programs show a warning.
 
 use super::Session;
 use crate::problem::{Checked, Problem};
 use troth_client::Selected;
-use troth_model::{Change, Datum, Governance, Proposal, Reason, SchemaChange, Statement, wire};
-use troth_sql::{Command, SqlError, change_of_schema};
+use troth_model::{
+    Change, ColumnId, Datum, Governance, Proposal, Reason, RuleKind, SchemaChange, Statement, Value, wire,
+};
+use troth_sql::{Command, SqlError, change_of_schema, quoted_name};
 
 const UNUSED_TYPES_MAX: usize = 64;
 
@@ -26,7 +29,23 @@ impl Session<'_> {
             }
             return Ok(());
         }
-        self.transaction.commit_so_far(&mut self.ledger)?;
+        let may_have_committed = |outcome: &Checked<()>| outcome.as_ref().err().is_none_or(|it| it.code == "08007");
+        let has_written = self.transaction.has_written();
+        let committed = self.transaction.commit_so_far(&mut self.ledger);
+        if has_written && may_have_committed(&committed) {
+            self.note_lasting_change();
+        }
+        committed?;
+        self.check_required_columns(&change)?;
+        let base = change.base;
+        let made = self.make(text, change);
+        if may_have_committed(&made) || self.ledger.catalogue().schema_hash() != base {
+            self.note_lasting_change();
+        }
+        made
+    }
+
+    fn make(&mut self, text: &str, change: SchemaChange) -> Checked<()> {
         let title = text.split_whitespace().collect::<Vec<_>>().join(" ");
         let title = title[..title.floor_char_boundary(Proposal::TITLE_BYTES_MAX)].into();
         let proposed = self.govern(Governance::Propose { title, changes: vec![Change::Schema(change)] })?;
@@ -48,11 +67,30 @@ impl Session<'_> {
         Ok(self.rows_of("SELECT member FROM troth_members LIMIT 2")?.is_some_and(|members| members.len() == 1))
     }
 
-    pub(super) fn warn_of_lasting_changes(&mut self) {
-        if self.transaction.has_defined {
-            let warning = "the changes to the schema, and the writes before the last of them, have committed and stay";
-            self.ledger.notices.push(Problem::new("01000", warning));
+    fn note_lasting_change(&mut self) {
+        self.has_lasting_changes = true;
+        self.transaction.put_savepoints_out_of_reach();
+    }
+
+    /// The job of a new `NOT NULL` column with no default would fail on any row, but only once the column was there to stay.
+    fn check_required_columns(&mut self, change: &SchemaChange) -> Checked<()> {
+        let before = self.ledger.catalogue();
+        let Ok(after) = change.apply(&before) else { return Ok(()) };
+        for (old, new) in before.tables().iter().zip(after.tables()) {
+            let is_unmet = |id: &ColumnId| {
+                new.columns[id.index()].fill == Value::Null
+                    && new.all_rules().any(|rule| rule.kind == RuleKind::not_null(*id))
+            };
+            if let Some(id) = (old.columns.len() as u8..new.columns.len() as u8).map(ColumnId).find(is_unmet)
+                && let Some(rows) = self.rows_of(&format!("SELECT 1 FROM {} LIMIT 1", quoted_name(&old.name)))?
+                && !rows.is_empty()
+            {
+                let (column, table) = (&new.columns[id.index()].name, &new.name);
+                let problem = format!("column \"{column}\" of relation \"{table}\" contains null values");
+                return Err(Problem::new("23502", problem).hint("give it a DEFAULT"));
+            }
         }
+        Ok(())
     }
 
     fn change_of(&mut self, text: &str) -> Checked<SchemaChange> {

@@ -28,8 +28,10 @@ impl Session<'_> {
                 "COMMIT"
             }
             Control::Commit | Control::Rollback => {
-                self.warn_of_lasting_changes();
                 self.roll_back();
+                if self.has_lasting_changes {
+                    return Err(Problem::new("2D000", "a change of the schema cannot be rolled back"));
+                }
                 "ROLLBACK"
             }
             Control::Savepoint(name) => {
@@ -38,7 +40,6 @@ impl Session<'_> {
             Control::Release(name) => self.transaction.release(name).and(Ok("RELEASE"))?,
             Control::RollbackTo(name) => {
                 let (settings, portals) = self.transaction.roll_back_to(name)?;
-                self.warn_of_lasting_changes();
                 self.settings.roll_back_to(settings);
                 self.portals.retain(|_, portal| portal.number < portals && portal.writes <= self.transaction.writes());
                 "ROLLBACK"

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use troth_model::{ColumnId, Condition, Datum, Expression, RuleKind, Statement, Value, sorting};
+use troth_model::{ColumnId, Condition, Datum, Expression, RuleKind, Statement, Value, row_rules, sorting};
 
 use super::conflict::Holders;
 use super::ordering::{self, Step};
@@ -108,7 +108,7 @@ impl WritePlan {
             replaced.push((old, set));
         }
         let statements = match &self.statement {
-            _ if replaced.is_empty() => Vec::new(),
+            _ if replaced.is_empty() => Vec::from_iter(self.revoked_statement(computed)),
             // One statement changes all its rows before any check or cascade, as PostgreSQL does.
             Statement::Update { set, .. } if computed.is_empty() => {
                 vec![Statement::Update { table: self.table_id, set: set.clone(), condition: self.with_keys(&keys) }]
@@ -117,6 +117,17 @@ impl WritePlan {
             _ => vec![Statement::Delete { table: self.table_id, condition: self.with_keys(&keys) }],
         };
         Ok(ResolvedWrite { statements, guarded: None, returned: self.returned(&shown)?, count: shown.len() as u64 })
+    }
+
+    /// The write for no row, if a `REVOKE` forbids it. It must then fail, as a plain one does that meets none.
+    fn revoked_statement(&self, computed: &[ColumnId]) -> Option<Statement> {
+        let (table, condition) = (self.table_id, Condition::Or(Vec::new()));
+        let Statement::Update { set, .. } = &self.statement else {
+            return row_rules::may_delete(&self.table).is_err().then_some(Statement::Delete { table, condition });
+        };
+        let unchanged = computed.iter().map(|&column| (column, Expression::Column(column)));
+        let set = Vec::from_iter(set.iter().cloned().chain(unchanged));
+        row_rules::may_update(&self.table, &set).is_err().then_some(Statement::Update { table, set, condition })
     }
 
     /// Rows that get the same values share a statement, unless the order of the statements could matter.

@@ -188,6 +188,30 @@ fn the_past_of_a_name_that_has_passed_to_another_object_is_refused() {
 }
 
 #[test]
+fn the_past_of_a_name_that_has_passed_to_or_from_a_view_is_refused() {
+    for (change, name) in [
+        ("ALTER TABLE sales RENAME TO old; CREATE VIEW sales AS SELECT * FROM old WHERE price > 2", "sales"),
+        ("DROP TABLE sales CASCADE; CREATE VIEW sales AS SELECT 1 AS id", "sales"),
+        (
+            "DROP TABLE sales CASCADE; CREATE MATERIALIZED VIEW sales AS SELECT city, count(*) FROM shops GROUP BY city",
+            "sales",
+        ),
+        ("CREATE OR REPLACE VIEW towns AS SELECT count(*) FROM cities WHERE id > 1", "towns"),
+        ("DROP VIEW towns; CREATE TABLE towns (id INT PRIMARY KEY)", "towns"),
+    ] {
+        let mut network = Network::of_shops();
+        let before = network.height();
+        network.pass(change);
+        for query in ["SELECT * FROM _", "SELECT count(*) FROM _ UNION SELECT count(*) FROM shops"] {
+            let at = |height| network.paged(&query.replace('_', &format!("{name} AS OF HEIGHT {height}")));
+            assert!(at(before).is_err_and(|refusal| refusal.to_string().contains("was called")), "{change}: {query}");
+            at(network.height()).unwrap();
+        }
+        assert_eq!(network.paged(&format!("SELECT * FROM cities AS OF HEIGHT {before}")).unwrap(), 2);
+    }
+}
+
+#[test]
 fn types_widen_and_defaults_and_nullability_change() {
     let mut network = Network::of_shops();
     network.pass(
@@ -252,6 +276,8 @@ fn old_rows_read_as_the_default_of_an_added_column_in_every_index_and_every_copy
     assert_eq!(network.rows("SELECT id FROM notes WHERE tag IS NULL ORDER BY 1"), ["2", "4"]);
     assert_eq!(network.rows("SELECT size, tag FROM notes AS OF HEIGHT 0 WHERE id = 2"), ["7 none"]);
     assert_eq!(network.error_of("INSERT INTO notes (id, owner) VALUES (3, 1)"), ErrorKind::NotNull);
+    let medians = "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY size), percentile_disc(0) WITHIN GROUP (ORDER BY size) FROM notes";
+    assert_eq!(network.rows(medians), ["7 1"]);
     network.assert_equals_bulk_load();
     network.assert_can_copy(&past);
 }

@@ -247,6 +247,10 @@ impl<'a> Binder<'a> {
     fn view(&mut self, view: &'a View, span: Span) -> Checked<Bound> {
         let dialect = Dialect::of_planner(self.nesting().catalogue.dialect_of(view).into());
         let select = view::parse(dialect, &view.query)?;
+        // Another view finds it by its id, which no name can change.
+        if let Some(noted) = self.reused_name.filter(|_| self.nesting().view.is_none()) {
+            noted.replace(noted.take().max(crate::reused_names::of_view(view)));
+        }
         self.charge(view.query.len() / 16, Span::default())?;
         let common_names = mem::take(&mut self.nesting().common_names);
         let own_mentions = Mentions::within(self.depth);

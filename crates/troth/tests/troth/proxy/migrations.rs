@@ -48,9 +48,36 @@ fn a_network_for_development_runs_migrations_as_postgres_does() {
 
     let refused = proxy.psql(r#"ALTER TABLE "order" ADD CHECK (total > 3)"#);
     assert!(!refused.is_ok && refused.err.contains("23514"), "{}", refused.err);
-    let undone =
-        proxy.psql("BEGIN; ALTER TABLE shop ADD n INT; UPDATE shop SET n = 1; ROLLBACK; SELECT n IS NULL FROM shop");
-    assert!(undone.ok().ends_with("t\n") && undone.err.contains("have committed and stay"), "{}", undone.err);
+    let required = proxy.psql("ALTER TABLE shop ADD m INT NOT NULL");
+    assert!(required.err.contains("23502") && !required.err.contains("stay"), "{}", required.err);
+    assert!(proxy.psql("SELECT m FROM shop").err.contains("42703"));
+    assert!(!refused.err.contains("have committed"), "{}", refused.err);
+
+    // Whatever would say that all is undone must be an error that says what stays.
+    for (script, code) in [
+        ("BEGIN; ALTER TABLE shop ADD n INT; UPDATE shop SET n = 1; ROLLBACK", "2D000"),
+        ("BEGIN; SAVEPOINT s; ALTER TABLE shop ADD o INT; ROLLBACK TO s; COMMIT", "2D000"),
+        ("ALTER TABLE shop ADD p INT; INSERT INTO shop (name, city) VALUES ('a longer name', 'York')", "23505"),
+    ] {
+        let told = proxy.psql(script);
+        assert!(!told.is_ok && told.err.contains(code) && told.err.contains("committed"), "{script}: {}", told.err);
+    }
+    let later =
+        "BEGIN; ALTER TABLE shop ADD q INT; SAVEPOINT s; UPDATE shop SET q = 1; ROLLBACK TO s; COMMIT; BEGIN; ROLLBACK";
+    proxy.psql(later).ok();
+    assert_eq!(proxy.psql("SELECT count(*) FROM shop WHERE coalesce(n, o, p, q) IS NULL").ok(), "1\n");
+}
+
+#[test]
+fn a_revoked_write_fails_even_if_its_query_finds_no_row() {
+    let site = site_on("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT); REVOKE DELETE, UPDATE (a) ON t FROM PUBLIC");
+    let proxy = Proxy::start(&site, &KEY);
+    for write in ["DELETE FROM t WHERE id IN (SELECT b FROM t)", "UPDATE t SET a = (SELECT max(b) FROM t)"] {
+        for script in [write.into(), format!("BEGIN; {write}; ROLLBACK")] {
+            assert!(proxy.psql(&script).err.contains("42501"), "{script}");
+        }
+    }
+    proxy.psql("UPDATE t SET b = (SELECT max(a) FROM t)").ok();
 }
 
 #[test]
