@@ -162,7 +162,7 @@ impl<'a> Binder<'a> {
         let typed = match assigned {
             _ if column.is_identity() => return Err(chosen_identity(column, *span)),
             Assigned::Default(_) if !column.has_generated_default() => {
-                return default_of(column, *span).map(Expression::Value);
+                return Ok(Expression::Value(column.default.clone()));
             }
             Assigned::Default(_) if column.kind.is_time() => {
                 self.check_zone_of(&column.default, column, *span)?;
@@ -174,7 +174,9 @@ impl<'a> Binder<'a> {
         };
         let formula = for_column(typed, column);
         if let Formula::Constant(constant) = &formula {
-            return self.fitting(constant, column, *span).map(Expression::Value);
+            // As in PostgreSQL, only a row can break NOT NULL.
+            let value = if constant.is_null() { Ok(Value::Null) } else { self.fitting(constant, column, *span) };
+            return value.map(Expression::Value);
         }
         let lowered = self.lowering().assignment(formula, &column.kind, self.rules);
         lowered

@@ -14,9 +14,9 @@ const WIDER: Record<string, string> = {
   smallint: "INTEGER",
   integer: "BIGINT",
   "character varying": "TEXT",
-  numeric: "NUMERIC(12)",
+  numeric: "NUMERIC(12, 1)",
 };
-const TYPES = ["SMALLINT", "INTEGER", "VARCHAR(2)", "NUMERIC(3)"];
+const TYPES = ["SMALLINT", "INTEGER", "VARCHAR(2)", "NUMERIC(3, 1)"];
 /** A value in quotes suits any of those types that is wide enough. */
 const VALUES = ["'1'", "'2'", "'3'", "'4'", "'5'", "'40000'", "NULL"];
 
@@ -70,8 +70,7 @@ async function write(comparison: Comparison, table: string): Promise<string> {
     `INSERT INTO ${table} VALUES (${id}, ${value})`,
     `INSERT INTO ${table} (id, ${column}) VALUES (${id}, ${value})`,
     `INSERT INTO ${table} (id) VALUES (${id}) ON CONFLICT (id) DO UPDATE SET ${column} = DEFAULT RETURNING *`,
-    // Troth refuses to set NULL in a column that may not hold it even if no row matches, and PostgreSQL only if one does.
-    `UPDATE ${table} SET ${column} = ${value === "NULL" ? "'6'" : value} WHERE id % 2 = ${id % 2}`,
+    `UPDATE ${table} SET ${column} = ${value} WHERE id % 2 = ${id % 2}`,
     `DELETE FROM ${table} WHERE id = ${id}`,
   ]);
 }
