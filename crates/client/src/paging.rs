@@ -33,8 +33,8 @@ pub use progress::Progress;
 pub use requests::PageRequest;
 use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
 use time_budget::TimeBudget;
-use troth_sql::{Command, Heading, Plan};
 use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, TableId, Timestamp};
+use troth_sql::{Command, Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Handover, ScanResults, Verified};
 
 /// The memory for the shared state and all attempts together. The leading attempt alone may take [`AnswerBudget`]'s.
