@@ -1,6 +1,6 @@
 //! Tables and columns are dropped, renamed and changed by proposal, and no stored row is rewritten.
 
-use crate::{schema::schema_change, *};
+use crate::{jobs::ROWS, schema::schema_change, *};
 use troth_client::{Invalid, PagedQuery, TransactionBody};
 use troth_model::{
     Alteration, Column, ColumnId, Expression, Renaming, SchemaChange, SchemaEdit, Statement, TableId, Type, Value,
@@ -193,7 +193,7 @@ fn the_past_of_a_name_that_has_passed_to_or_from_a_view_is_refused() {
         ("ALTER TABLE sales RENAME TO old; CREATE VIEW sales AS SELECT * FROM old WHERE price > 2", "sales"),
         ("DROP TABLE sales CASCADE; CREATE VIEW sales AS SELECT 1 AS id", "sales"),
         (
-            "DROP TABLE sales CASCADE; CREATE MATERIALIZED VIEW sales AS SELECT city, count(*) FROM shops GROUP BY city",
+            "DROP TABLE sales CASCADE; CREATE MATERIALIZED VIEW sales AS SELECT rent, count(*) FROM shops GROUP BY rent",
             "sales",
         ),
         ("CREATE OR REPLACE VIEW towns AS SELECT count(*) FROM cities WHERE id > 1", "towns"),
@@ -269,9 +269,9 @@ fn old_rows_read_as_the_default_of_an_added_column_in_every_index_and_every_copy
         network.finish_jobs();
         past.push((network.chain.header().clone(), network.chain.state().clone()));
     }
-    assert_eq!(network.rows("SELECT * FROM sizes ORDER BY 1"), ["1 3", "7 19997"]);
+    assert_eq!(network.rows("SELECT * FROM sizes ORDER BY 1"), ["1 3".into(), format!("7 {}", ROWS - 3)]);
     let total = network.chain.select("SELECT count(*), sum(size) FROM notes WHERE tag = 'none'");
-    assert_eq!(total.rows, [[19_997, 139_973].map(troth_model::Datum::Integer)]);
+    assert_eq!(total.rows, [[ROWS - 3, 7 * (ROWS - 3) - 6].map(|n| troth_model::Datum::Integer(n.into()))]);
     assert!(total.bytes < 5000, "the index has served it");
     assert_eq!(network.rows("SELECT id FROM notes WHERE tag IS NULL ORDER BY 1"), ["2", "4"]);
     assert_eq!(network.rows("SELECT size, tag FROM notes AS OF HEIGHT 0 WHERE id = 2"), ["7 none"]);
