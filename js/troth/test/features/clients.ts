@@ -50,12 +50,18 @@ export function newHome(net: string) {
   return { reading, writing: [...reading, "--key", join(net, "keys/charity-1.key")] };
 }
 
+/** Keeps a decimal as it is written, since `JSON.parse` would read 3.0 as 3. */
+export const parseExactly = (json: string) =>
+  JSON.parse(
+    json.replace(/"(?:[^"\\]|\\.)*"|(-?\d+\.[\de+-]+)/g, (token, decimal) => (decimal ? `"${token}"` : token)),
+  );
+
 /** Runs the command, whose lines of JSON `next` returns. */
 function converse(program: string, args: string[]) {
   const child = spawn(program, [...args, "--format", "json"]);
   const ended = once(child, "close");
   const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
-  const next = async () => JSON.parse((await lines.next()).value ?? "null");
+  const next = async () => parseExactly((await lines.next()).value ?? "null");
   return { child, ended, next };
 }
 

@@ -9,7 +9,15 @@ import type pg from "pg";
 import { type Phone, sql } from "troth";
 import { vi } from "vitest";
 import { troth } from "../../../testing/troth.js";
-import { asText, type Client, type Difference, FRONT_ENDS, newPhone, type Subscriber } from "./clients.js";
+import {
+  asText,
+  type Client,
+  type Difference,
+  FRONT_ENDS,
+  newPhone,
+  parseExactly,
+  type Subscriber,
+} from "./clients.js";
 import type { Cluster } from "./cluster.js";
 import { changeSchema } from "./governance.js";
 import { type Result, type Rows, rowsOf, runOn } from "./postgres.js";
@@ -213,7 +221,7 @@ export class Comparison {
   async #verifySaved() {
     for (const { query, file, rows } of this.#saved) {
       const options = ["--network", join(this.net, "network.json"), "--format", "json", "--expect", query];
-      const shown = asText(JSON.parse(await troth("verify", file, ...options)).rows);
+      const shown = asText(parseExactly(await troth("verify", file, ...options)).rows);
       this.compare(`the saved answer to ${query}`, sorted(shown), sorted(rows));
       this.counts.saved++;
     }
