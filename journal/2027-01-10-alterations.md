@@ -71,3 +71,8 @@ Of the 36 calls of Django's ORM that had been listed, 32 work. The rest give an 
 - A computed `UPDATE` or `DELETE` that found no row became no statement, and so passed a `REVOKE`. It now stays a statement if it is revoked.
 
 **What held.** Packed images, bulk loads and the jobs' scans move stored bytes or decode them through `row`, so fills need nothing there.
+Twelve clients wrote about 12,800 rows through two proxies, by `INSERT`, upsert, `COPY` and transactions, while 29 proposals swapped two names or changed a default, and one of four validators at a time was killed, paused or wiped.
+Every confirmed row was there and no refused one, each in the column and with the default of its own height. That run did not hit the proxy's race even before its fix, and neither that race nor the repeated `BATCH` has a test.
+Indexes, a materialized view, percentiles, an erasure and past answers over filled columns were right on each validator, a new mirror, a restored backup and a clone.
+
+**The seeded draws are whole again.** `SET NULL` had failed because the client refused it for a `NOT NULL` column even if no row matched, and it now leaves that to the rows. Decimal places had failed because the test read 3.0 in JSON as 3.

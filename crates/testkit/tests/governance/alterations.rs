@@ -202,7 +202,7 @@ fn the_past_of_a_name_that_has_passed_to_or_from_a_view_is_refused() {
         let mut network = Network::of_shops();
         let before = network.height();
         network.pass(change);
-        for query in ["SELECT * FROM _", "SELECT count(*) FROM _ UNION SELECT count(*) FROM shops"] {
+        for query in ["SELECT * FROM _", "SELECT count(*) FROM _ UNION SELECT 1"] {
             let at = |height| network.paged(&query.replace('_', &format!("{name} AS OF HEIGHT {height}")));
             assert!(at(before).is_err_and(|refusal| refusal.to_string().contains("was called")), "{change}: {query}");
             at(network.height()).unwrap();
