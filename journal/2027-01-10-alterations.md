@@ -68,7 +68,7 @@ Of the 36 calls of Django's ORM that had been listed, 32 work. The rest give an 
 - `ADD ... NOT NULL` on a table with rows failed and left its column, so the corrected migration failed too. The proxy now looks for a row first. A proposal cannot, since rows may come before it is enacted.
 - The proxy signed a write with the catalogue that it had by then, which another session may have advanced since the write was bound. Validators then took a stale write for a fresh one. It now keeps the height from the binding.
 - The proxy sent a whole `BATCH` again if it failed after one of its writes had been aborted as `table_altered`, although earlier ones had committed.
-- A computed `UPDATE` or `DELETE` that found no row became no statement, and so passed a `REVOKE`. It now stays a statement if it is revoked.
+- A computed `UPDATE` or `DELETE` that found no row became no statement, and so passed a `REVOKE`. It now stays a statement if it is revoked, and otherwise aborts if a proposal is enacted before its commit.
 
 **What held.** Packed images, bulk loads and the jobs' scans move stored bytes or decode them through `row`, so fills need nothing there.
 Twelve clients wrote about 12,800 rows through two proxies, by `INSERT`, upsert, `COPY` and transactions, while 29 proposals swapped two names or changed a default, and one of four validators at a time was killed, paused or wiped.

@@ -100,7 +100,10 @@ impl PagedQuery {
             })
         };
         let mut ranges = Vec::new();
-        if upsert.is_some() || !self.shared.answer.whole_plan().labels_as_text.is_empty() {
+        // Validators see no statement of a computed write that has found no row, and so cannot hold it to a later REVOKE.
+        let mut computed = self.write.iter().filter(|write| write.plan.is_computed());
+        let is_idle = computed.any(|write| write.statements(false).is_some_and(<[_]>::is_empty));
+        if upsert.is_some() || is_idle || !self.shared.answer.whole_plan().labels_as_text.is_empty() {
             ranges.extend(range(proposals::NAME, Condition::IsNull(proposals::ENACTED_AT)));
         }
         // The end of a job starts to enforce a UNIQUE whose index it has built, or removes one that an old row breaks.
