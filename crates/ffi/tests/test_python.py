@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import json
 import unittest
 from datetime import date, datetime, timedelta, timezone
@@ -410,15 +409,32 @@ class Cancelling(WithPhone):
         self.assertEqual(await self.rows("SELECT id FROM samples WHERE id IN (33, 34)"), [])
 
     async def test_so_does_one_that_comes_while_it_is_being_signed(self):
-        transaction, credit = await self.half_a_transfer(35)
-        # A new phone must read the time before it signs, and cannot while its home is locked.
-        with open(next(Path(self.home).glob("*.lock"))) as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            commit = asyncio.create_task(transaction.commit(self.key))
-            for _ in range(5):
-                await asyncio.sleep(0)
-            await self.refuses(credit(), "has ended")
+        # An assertion reads nothing, so this phone first calls a server when it signs, for the time. That call is held.
+        transaction = self.waiting.begin()
+        await transaction.run("ASSERT NOT EXISTS (SELECT 1 FROM samples WHERE id = 35)")
+        commit = asyncio.create_task(transaction.commit(self.key))
+        held = await self.calls.get()
+        await self.refuses(transaction.run("INSERT INTO samples (id, n) VALUES (35, 5)"), "has ended")
+        self.assertFalse(commit.done())
+        self.calls.put_nowait(held)
+        relay = asyncio.create_task(self.relay_calls())
+        self.addCleanup(relay.cancel)
         await self.refuses(commit, "has ended")
+
+    async def relay_calls(self):
+        """Passes the silent server's calls on to an honest one."""
+
+        async def copy(reader, writer):
+            with contextlib.suppress(ConnectionError), contextlib.closing(writer):
+                while data := await reader.read(1 << 16):
+                    writer.write(data)
+
+        host, port = cluster().honest[0].removeprefix("http://").split(":")
+        while True:
+            reader, writer = await self.calls.get()
+            replies, requests = await asyncio.open_connection(host, int(port))
+            for ends in (reader, requests), (replies, writer):
+                self.addCleanup(asyncio.create_task(copy(*ends)).cancel)
 
     async def test_so_does_a_task_that_is_cancelled_before_it_calls_run(self):
         """The known issue G18. No line of the task runs, so to the library the statement was left out."""
