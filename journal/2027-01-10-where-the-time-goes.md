@@ -75,3 +75,8 @@ My guess beforehand was that views and packing would leave nine servers short of
 
 A load of 500M rows with ordered ids should take 54 GB, but its sorted runs filled a disk of 80 GB, since they were in LZ4 while the result is packed.
 The runs now use the columns of packed images. For 45M rows with history they took 12.3 GB, and the result 15.9. The cost in time has not been measured beside the old code.
+
+## The second run
+
+Clients have since been changed so that [a crowd makes fewer calls](2027-01-10-a-crowd-that-feeds-itself.md), but that was measured in a model whose servers never slow down.
+Does it end the collapse on the same ledger and the same kind of machines?
