@@ -1,5 +1,5 @@
 ---
-area: client
+area: clients
 summary: In a halt, a client that asks gets the highest certified state in its reach, with its date and no warrant; it surveys all servers only after a sign of a halt.
 ---
 
