@@ -15,6 +15,8 @@ fn constraints_views_receipts_and_revoked_votes_keep_their_meaning_under_the_new
     assert!(recorded.iter().all(|rows| rows[1].is_array()), "{recorded:?}");
     until_all_know_the_newest_rules(&site);
     pass(&site, &format!("SET RULES {}", Rules::NEWEST.version));
+    // The catalogue changes only in the next epoch's first block, which outdates a proposal that was written before it.
+    until("rules 4 apply", || site.sql("SELECT count(*) FROM troth_erasures").code == 0);
     pass(&site, "ALTER TABLE places ADD size BIGINT; ALTER TABLE funds ADD size BIGINT");
 
     assert_eq!([rejections, revoked_votes].map(|sql| site.rows(sql)), recorded);
