@@ -16,7 +16,7 @@ const DAYS_PER_YEAR: f64 = 365.25;
 /// A renewal covers so many usual days.
 const DAYS_PER_RENEWAL: f64 = 2.0;
 
-/// What a server's store and log take, as measured on Openhand's schema with random ids. `docs/quotas.md` says how.
+/// What a server's store and log take, as measured on Openhand's schema by `troth measure --ids random --history`.
 ///
 /// The disk's figures come to 433 bytes a row, which a packed store takes once writes have unpacked its busy parts.
 mod measured {

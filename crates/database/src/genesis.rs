@@ -1,6 +1,11 @@
 //! A whole state built from rows in any order, in bounded memory: the first one, or one that is rebuilt from its rows.
 //!
 //! Rows are sorted on disk for each index, and each trie is then built from left to right.
+//!
+//! Batches and buffers are shares of the memory limit. A sorted run gives its disk space back as it is read, and tails
+//! and pages of the interiors go to the disk once they fill their shares. So a load needs little more room than its
+//! result, and no more memory than a server that holds the same rows. A new network's rows are then checked against the
+//! rules between rows, while a rebuild compares the root with the certified one.
 
 mod between_rows;
 mod build;

@@ -2,6 +2,18 @@
 //!
 //! A block that turns out to be heavy pauses until the loan is repaid, and then goes on from where it was. Only the place where
 //! rows are kept changes, so no result, charge or root depends on this. See `journal/2027-01-08-the-peak-under-the-cap.md`.
+//!
+//! A block is *heavy* if it would pass one of these limits. Together they leave 270 MB of the reserve unused.
+//!
+//! | Limit | MB left unused |
+//! |---|--:|
+//! | The transactions that are held decoded take at most 12 MB. One of over 165 KB always counts as more | 25 |
+//! | No transaction does more than 100,000 work units. A step of a job always counts as more | 47 |
+//! | The new interior nodes of all unsaved blocks, less 12 MB, fit in the share for what is unsaved | 198 |
+//!
+//! To repay the loan, the server saves its last saved state again within the smaller share. It then evicts more tails
+//! until the process really leaves the whole reserve free, or until few tails are left. The loan returns once a block
+//! is saved that is dated two minutes after the last heavy one.
 
 mod meter;
 

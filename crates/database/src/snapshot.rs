@@ -11,6 +11,13 @@
 //! [advance](Snapshot::advance) to a later height, for which it fetches only what is new. That is repeated until a pass meets no
 //! such row. The passes get shorter, and owners can erase during only one minute in ten, so that soon happens. The copy then applies
 //! [the erasures](erasures) since its first height to the rows that it had fetched before them.
+//!
+//! To take a chunk back, the receiver drops the versions that were written after the wanted height, and makes live
+//! again those that were replaced after it. When a backup is updated, subtrees whose summaries show no version after
+//! its height stay sealed.
+//!
+//! A range of an index is built from the table's primary key instead if the index was being built at the wanted height,
+//! if it has been dropped since, or if hostile rows make its paths too long for a chunk.
 
 mod changes;
 mod chunk;

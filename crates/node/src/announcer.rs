@@ -2,6 +2,11 @@
 //!
 //! It sends nothing while the row is right, and nothing until the server has caught up. So a candidate's announcement shows
 //! the members that it is ready.
+//!
+//! A server has no quota, so its announcements are limited instead. Each takes at most 768 bytes, and must come 10 s
+//! after the last. A validator earns one an hour, and can save up 100. A candidate has 1,500, for which its proposer's
+//! quota pays, and the candidates of one proposal share at most 18,000. A mempool holds two of each server's. A leader
+//! takes at most 768 bytes of each server's for one block, and any more that get no receipt count as its junk.
 
 use commonware_runtime::Clock;
 use std::time::Duration;

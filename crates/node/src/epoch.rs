@@ -2,6 +2,10 @@
 //!
 //! To the engine it is always epoch zero, and heights count from the last header of the epoch before. The signing namespace
 //! keeps the epochs apart. So the arguments about restores and leases, which assume one epoch, apply to each as they stand.
+//!
+//! A network of Troth 0.1.0 ends its first epoch without a vote. A leader proposes an empty *closing block*, which adds
+//! the tables of governance. That release cannot decode such a block, so no old validator signs a header at that
+//! height.
 
 use parking_lot::RwLock;
 use std::sync::Arc;

@@ -5,7 +5,15 @@
 //! [`WitnessList`] testify that they saw nothing later, a smaller group of whole disks is *released* from the wait.
 //!
 //! The list's bound follows from the size of that group alone, whatever the witnesses say. They guard against what lies beyond it.
-//! `docs/consensus.md` has the argument.
+//!
+//! For a bound t, the group is any f + 1 + t whole disks. A quorum leaves out only f of them, so the rest include a
+//! signer that neither lies nor has lost anything. That is all that is needed to find M, or to second a view. A
+//! validator raises t to f + 1 and to n - 2f - 1 if the committee has outgrown the list. The list is that of its newest
+//! state. Validators need not agree on it, and the lowest bound that any of them uses holds.
+//!
+//! A release comes 60 s after the process's start at the earliest, and never during a veto. Each witness signs the
+//! validator's nonce, with a newest header that is no later than the validator's own. It must also have been watching
+//! within 30 s of that block, since a witness that was off would only repeat what the rolled-back disks tell it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::BTreeMap, time::Duration};

@@ -8,7 +8,18 @@
 //!
 //! A history that was given up has genuine certificates too. Dates rise with height within one history, so a header that is
 //! dated before the validator's newest block is no evidence. Neither is one from before a restart that operators have declared.
-//! `docs/consensus.md` has the argument.
+//!
+//! A validator records the date of a declared restart as it begins a second history, or takes it from f + 1 peers. It
+//! then also ignores headers that are dated over a minute after its start, since the restart may have been made to
+//! escape wrong dates.
+//!
+//! A validator saves its evidence, and repeats it to each peer that starts. A suspect first listens for 5 s. Neither
+//! applies once 2f + 1 trusted peers have answered, since one of those is an honest signer of every certified block.
+//!
+//! A veto only delays votes, so no argument for safety changes. When it ends, M is taken again from the answers, since
+//! a peer may have got its newest disk back. A veto cannot halt a sound chain, because a certified block is on the
+//! disks of f + 1 honest validators, whose answers show that it is final. A forged header costs one check of a
+//! certificate, in the queue for costly queries, and none while the chain runs.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;

@@ -1,6 +1,26 @@
 //! The one place that divides a server's memory, so that all its limits together stay within what it may use.
 //! What the worst blocks and the validators can make it hold is reserved first, and the rest is divided into shares.
-//! `docs/storage.md` has the same division as a table.
+//! `docs/storage.md` shows the result for two sizes of server.
+//!
+//! Some needs are the same however small a server is, since it must execute every valid block, and each queue must have
+//! room for one block. The reserve is their sum. All these figures are computed.
+//!
+//! | For | MB | Why |
+//! |---|--:|---|
+//! | The worst legal block | 210 | Two transactions are decoded, at up to 37 MB each. Up to 8 MiB of new rows wait for the tries, and one transaction can find and make 57 MB more. New interior nodes take up to 70 MB, of which rules 4 allow 38 before the last transaction and 32 in it |
+//! | The two blocks before it | 140 | The nodes that they replaced stay until their states are certified and saved |
+//! | Final blocks that wait for the executor | 10 | Those beyond 8 MiB are dropped, and read from the block log again |
+//! | Final blocks that the log has yet to deliver | 66 | The library keeps eight, and the largest takes 8.2 MB |
+//! | Requests that are passed on to peers | 34 | 32 requests and replies of up to 128 KiB, and one reply of 8 MiB and its copy |
+//! | The block log's index | 12 | The least server could not spare this part of it from its other shares |
+//! | Each validator | 7 | Its last two proposals, and 2.2 MB of its gossip that the mempool could not take |
+//! | Each faulty validator, and at least one | 100 | Its queues at their least of 75 MB, its larger proposals, and the old block that is being read for it |
+//!
+//! A mirror has the same reserve, and uses the validators' part for the sockets with which it passes writes on.
+//!
+//! A start reads back all that the last save had in memory. If that is over its share, the server saves again within
+//! the share, and opens the store once more. It refuses to start only if that is more than all the memory that it
+//! divides.
 
 mod watchdog;
 
@@ -290,7 +310,7 @@ mod tests {
         }
     }
 
-    /// Every share is full, and the slack is left to the allocator. docs/storage.md explains each term.
+    /// Every share is full, and the slack is left to the allocator. The module's essay explains each term.
     fn worst_case_bytes(memory: u64, validators: usize) -> u64 {
         const WORST_BLOCK_BYTES: u64 = 210_000_000;
         const REPLACED_NODES_BYTES: u64 = 70_000_000;
@@ -352,7 +372,7 @@ mod tests {
         }
     }
 
-    /// The other figures are the worst block's, from docs/storage.md.
+    /// The other figures are the worst block's, from the module's essay.
     #[test]
     fn no_more_is_lent_than_light_blocks_leave_of_the_reserve() {
         use troth_database::{LightBlock, work};

@@ -10,6 +10,24 @@
 //!
 //! Nothing that the old superblock leads to is overwritten before the new one is durable. So a save is atomic, the log has
 //! no torn end to allow for, and any checksum that fails during [`Recovery`] is damage.
+//!
+//! The file has blocks of 4 KiB, and its integers are little-endian.
+//!
+//! ```text
+//!   superblock (two copies, in blocks 0 and 1)
+//!     ├─▶ metadata: the catalogue, the header that a state sync began from, and how many erasures have been scrubbed
+//!     ├─▶ the end of the certificate, if that is too long for the superblock
+//!     └─▶ newest frame ─▶ frame ─▶ … ─▶ oldest frame
+//!             └─ records, one for each segment or comb in memory ─▶ image, spilled tail
+//!                and one for each page on the disk ─▶ page ─▶ images, spilled tails, pages
+//! ```
+//!
+//! A pointer holds an extent's place, its length and its XXH3 checksum. A record names its trie by the permanent number
+//! that the catalogue gives it. Files of versions 5 and 6 are valid files of every later version, so a save only raises
+//! the number.
+//!
+//! A start hashes the interiors, and compares the root with the saved one. It reads no image, so a comb's seal is
+//! checked against its hole only when the comb is first opened.
 
 mod cleaner;
 mod eviction;

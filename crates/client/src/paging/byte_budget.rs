@@ -12,11 +12,43 @@
 //! While that leaves room for a reply it goes on with the deepest attempt, so that honest servers do no work twice.
 //! Before the room runs out, it asks the server ranked j + 1 for a *second opinion*, alongside that attempt. So the
 //! attempt waits only if a second opinion is late. A second opinion always adds to its server's depth, because it goes on
-//! from that server's last page even if the shared state has moved on. `docs/threat-model.md` has the bound that follows.
+//! from that server's last page even if the shared state has moved on.
 //!
 //! Bytes say nothing of time, and a liar could spin out a small answer in small pages. So for each turn that an answer has
 //! waited, one further server is asked for a page. If the answer is small, an honest one then completes it. If it is long, a
 //! server that is far slower than another is *outpaced*, and loses the lead.
+//!
+//! # The bound on bytes
+//!
+//! Let H be the bytes of the answer from one honest server. Two kinds of cursor pass from server to server, since they
+//! only take rows away from what a proof must open. One is a cursor in the query's own order. The other is a cursor in
+//! the order of an index, if every row is wanted and in no order. Neither passes if the scan asks for totals, if it
+//! leaves a small batch of a join or any batch of an ordered join unfinished, or if it yields no row while over 4 MiB
+//! of groups or rows wait. So an honest server does only a part of the work that it would have done alone, and its
+//! depth stays within H.
+//!
+//! The inequality above then allows each liar one largest reply and 8 H. Another 8 H pays for the second opinions of
+//! honest servers. That part grows with the logarithm of the number of addresses, and the tests cover up to 30. The
+//! bound has these limits:
+//!
+//! - It counts the bodies of replies. A call ends once HTTP's and TLS's own bytes pass 512 KiB and a sixteenth of the
+//!   body, where the transport shows those.
+//! - An honest attempt that is dropped for lack of memory starts again.
+//! - If an export's server changes its order halfway, that cursor is passed on once 32 MiB of rows wait for it. A liar
+//!   that sends as many true rows can do the same, and for each 32 MiB can make an honest server start again from the
+//!   rows that were handed over.
+//! - Padding counts against the budget of proof without a final row. No cursor is passed on once a quarter of that is
+//!   spent, so each server keeps at least three quarters. Once f + 1 attempts have each spent that budget, the
+//!   remaining servers split one more.
+//!
+//! # Round trips
+//!
+//! An honest answer of N pages takes N round trips, since second opinions travel beside the leading server's pages.
+//! They need not be strict, because a strict first reply has already raised the height that later replies must reach.
+//! The tests simulate 2 to 30 honest addresses. With pages of up to 2 MiB, and servers that differ in speed by up to
+//! twice, an answer waits at most one more round trip. A total in pages of 4 to 6 MiB, which only hostile keys cause,
+//! waits up to 7 more among 12 addresses and 11 among 30. Slower servers do hold up a long answer, and so does each
+//! dead one, for a turn or two.
 
 use super::time_budget::Timing;
 use crate::{

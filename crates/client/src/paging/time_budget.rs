@@ -12,6 +12,11 @@
 //!
 //! That free time serves to find an honest server, which completes a small answer at once. So once every server has had a
 //! turn, an answer that has not shown itself to be long has only its timeout.
+//!
+//! A page earns one second for each 4 KiB of rows and seals between its cursors, so empty and padded pages earn
+//! nothing. In each round of a sort, a row earns at most once for each index and once besides. A page that finishes its
+//! scans earns the whole timeout back. An answer counts as long once its pages have earned half of the timeout, or one
+//! was cut off as too slow.
 
 use crate::{Accepted, Error, Failure, Failures, Fault, request::TURN};
 use std::{mem, ops::Range, time::Duration};

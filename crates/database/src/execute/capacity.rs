@@ -38,7 +38,7 @@ pub fn capacity_needed(catalogue: &Catalogue, quotas: impl IntoIterator<Item = Q
 
 /// The most memory that the interiors take for rows, whatever their keys, if they count for `bytes`.
 pub fn most_memory_for(catalogue: &Catalogue, bytes: u64) -> u64 {
-    // See `docs/storage.md`. A segment or a comb takes its nodes, its filter, and twice its seal and its key.
+    // See `crates/trie/src/comb.rs`. A segment or a comb takes its nodes, its filter, and twice its seal and its key.
     const WEIGHT_PER_SEGMENT_MIN: u64 = 51;
     const NODES_AND_FILTER_BYTES: usize = 560;
     const SYSTEM_LABEL_BYTES: usize = 160;

@@ -3,6 +3,12 @@
 //! An ordinary insert only joins a tail. But a writer chooses keys, and so can aim every row at a tail that is about to be
 //! folded, delete from many segments, or make paths thousands of nodes long. The trie forecasts all of that from its rows,
 //! and the change that causes the work pays for it. Nodes that several changes share are paid for once.
+//!
+//! Whatever opens a comb pays for hashing its links, and a change that may alter a comb pays for writing it again. A
+//! writer can put combs on the paths to other members' rows. Passing one costs about 16 units and 3 for each link, once
+//! each time that the trie is brought up to date. A write directly below a run of combs pays up to 80 more units for
+//! each, because it may move their boundaries. Once over 8 MiB of rows have come or gone in a block, the tries are
+//! brought up to date before the next transaction, which pays again for hashing its paths.
 
 use super::work::Work;
 use troth_model::{KEY_BYTES_MAX, seal::HASH_BYTES};

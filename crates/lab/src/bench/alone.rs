@@ -1,7 +1,7 @@
 //! One server's database, measured without a cluster: the bulk load, the start, writes beside queries, and replies.
 //!
 //! It uses only the database's public interface and the operating system's counters, so it judges any store alike.
-//! `docs/benchmark.md` says what each figure includes.
+//! `crates/lab/README.md` says what each figure includes.
 
 mod deepen;
 mod lap;

@@ -47,7 +47,7 @@ pub struct Args {
     /// How long those clients run, unless Ctrl-C ends the run sooner
     #[arg(long, value_name = "N", default_value_t = 60, requires = "network")]
     seconds: u64,
-    /// Run only the checker, on all the records of one network. docs/threat-model.md says how to add your faults
+    /// Run only the checker, on all the records of one network. crates/lab/README.md says how to add your faults
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["network", "record"])]
     check: Vec<PathBuf>,
     // This only changes the form of the verdict, so there is no gain to measure. It is off because people read the

@@ -3,7 +3,7 @@
 //! The code and the fields are under the state root, and `docs/protocol.md` lists them. The messages are not. Only
 //! clients make them, so two builds that word them differently still share a chain.
 //!
-//! To add a reason, give it a tag from its feature's block in `docs/versions.md`, and a case in the test `endings`. A variant's
+//! To add a reason, give it a tag from its feature's block in `CONTRIBUTING.md`, and a case in the test `endings`. A variant's
 //! name is its code, so none may be renamed.
 
 mod fields;

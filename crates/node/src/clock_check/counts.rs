@@ -4,7 +4,29 @@
 //! later header have lost time since: their clocks were set back, perhaps while they were down. So each server counts the
 //! time since its blocks by its monotonic clock, and tells its peers from which date that count is unbroken. Any 2f + 1
 //! servers include an honest signer of every header, so their counts together cover them all.
-//! `docs/consensus.md` has the argument.
+//!
+//! A count begins again *from* the newest block at every start, and whenever it is over 1.5 s ahead of the wall clock.
+//! A suspect has no count until the chain has passed the views from which it abstains. A stamp needs 2f + 1 counts that
+//! are at most 2.5 s ahead of its time. It carries the latest of their *from* dates and, if the counts are over 2 s
+//! old, the date *until* which they are good. A client takes a header before *from* to be of unknown age, and a header
+//! after *until* to be as old as that date.
+//!
+//! Suppose that a client is shown header H, which lacks a write in the later block W. One of its f + 1 stamps is
+//! honest, and that stamp's counts include one from an honest signer of W. There are three cases.
+//!
+//! 1. That count was requested before the signer executed W. Then the write is newer than *until*, or is under 2 s old.
+//! 2. W is not after the count's *from* date. Then H is before that date, and is refused.
+//! 3. Otherwise the count is at least W's date plus the write's age. So the stamp makes H look that old, less 2.5 s at
+//!    most.
+//!
+//! Rolling restarts must not lose the age of earlier headers. So a validator that has started adopts the greatest of
+//! its own count and those of 2f + 1 peers, with the latest of the peers' *from* dates. If W was certified before its
+//! own count began, one of those peers is an honest signer of W, whose count covers W by induction. Otherwise its own
+//! count covers W. It adopts no count that is over a second ahead of its clock.
+//!
+//! After a jump of its wall clock, the machines may really have been frozen. So the validator begins its count again
+//! and drops its peers' counts. Until the jump is corrected or believed, it takes counts only from peers that have done
+//! the same.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{collections::BTreeMap, time::Duration};

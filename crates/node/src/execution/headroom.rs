@@ -1,4 +1,8 @@
 //! Holds the memory that the process really uses to its limit, and says so when it cannot.
+//!
+//! The allocator keeps freed memory for reuse, and wastes some on tails. So before each save a server on Linux measures
+//! what it really uses. Twice any *excess* comes off the share of the interiors and tails, a little at each save. While
+//! the excess is large, the allocator also gives freed memory back at once, which slows the server down.
 
 use mimalloc::sys::{mi_option_allow_thp, mi_option_purge_delay};
 use parking_lot::Mutex;

@@ -6,6 +6,10 @@
 //!
 //! A leader proposes before it has executed the newest blocks, and one of those may turn what it holds into junk. So its first
 //! block with transactions after such a change is excused. An honest leader has executed the change before it fills another.
+//!
+//! A leader owes 1 ms for each byte of junk, and is suspended while it owes over 64 s. Restarts forget the debt. With a
+//! member's help, a faulty leader can be excused for two blocks for each candidate, which takes 1 to 3 MB of that
+//! member's quota.
 
 use std::{collections::BTreeMap, time::Duration};
 use troth_database::InVain;

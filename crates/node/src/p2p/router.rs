@@ -5,6 +5,15 @@
 //!
 //! No liar can use up an honest validator's quota. Each link's quota is divided among the validators whose messages may
 //! cross it, and a recipient charges an origin only for new messages that it has signed. Nobody is banned for an envelope.
+//!
+//! An origin keeps using the link itself until the other end is heard through a relay, so a false offer diverts
+//! nothing. A message that took both ways can arrive twice. After a bad signature, the recipient ignores that relay's
+//! messages from that origin for 10 s.
+//!
+//! A Byzantine origin gets each channel's quota a second time through relays, but no more memory, and a validator that
+//! has banned it takes none of its relayed messages. It can make its own links go missing, but cannot fill those
+//! between honest validators. Each carries at most 1 MiB a second of large messages on its behalf, and as much of small
+//! ones, after a burst of 8 MiB.
 
 #[cfg(test)]
 mod tests;

@@ -3,6 +3,10 @@
 //! A member can make every voter ask for its transactions, by giving each server other ones. The leader must then send
 //! them to all, which on a slow link costs its round. Each voter sees for itself whose they were. A faulty leader can make
 //! any transaction seem so, so a member is blamed only once this has happened with f + 1 leaders.
+//!
+//! A member that is blamed, or has signed one transaction in two ways, gets 64 KiB in each block, and more only in one
+//! view of 13. Until then, a leader halves the bytes that it gives each member for every view that was lost since the
+//! last block, down to 4 KiB.
 
 use std::{
     collections::BTreeMap,

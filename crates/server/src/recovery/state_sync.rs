@@ -5,6 +5,9 @@
 //!
 //! Work in progress is kept in `data/snapshot/`, and a server that finds that folder carries on with it. Nothing on
 //! the disk changes until peers have proven a state, so a server that waits in vain can be started again as it was.
+//!
+//! If no peer supplies a chunk, and a third of them prove another header at the planned height, the server drops its
+//! plan and stops. Its next start makes a new plan.
 
 pub mod anchor;
 pub mod download;

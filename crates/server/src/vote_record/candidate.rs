@@ -2,10 +2,13 @@
 //!
 //! Its key has cast no vote, so the only danger is another copy of its folder. It therefore takes over from all of those, and
 //! commits that incarnation with the announcement that it is ready. Every folder that enters the epoch then finds one number in
-//! its row of `troth_servers`, and all but the folder that knows just that number begin in doubt. `docs/epochs.md` has the argument.
+//! its row of `troth_servers`, and all but the folder that knows just that number begin in doubt.
 //!
 //! A disk that has gone back to before the admission looks like a candidate's too. So a candidate is suspect until it sees that a
 //! incarnation which it has drawn was committed before its admission. Its machine's memory keeps that incarnation through a crash.
+//!
+//! The number is random, and above any that the folder knows. Two copies that draw before either has announced get the
+//! same number once in 65,536 times.
 
 use std::io;
 use troth_database::State;

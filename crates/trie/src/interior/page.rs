@@ -12,6 +12,10 @@
 //! ```text
 //! page = borsh(the extents that its entries point to) bytes(an entry, as in the journal's `Put`)*
 //! ```
+//!
+//! No charge pays for reading a page. So a page has at most 127 entries, and starts only at a branch with a quarter of
+//! its rows or more on each side, which bounds the pages on a path. Keys that are chosen to unbalance a trie can
+//! therefore keep most of their interior in memory, and only the quotas bound that.
 
 use super::{Header, InteriorNode, Root, Tree, build_interior};
 use crate::{

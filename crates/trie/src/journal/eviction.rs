@@ -3,6 +3,12 @@
 //! When memory is short, tails, patches and pages of the interior leave in the order of their [`waste`]: the
 //! memory that each has held unchanged, for how long, against the cost of moving it. A tail is by far the cheapest to move.
 //! The pages of an archive leave as soon as they are no longer written, so that memory does not grow with time.
+//!
+//! | Evicted | Its cost then | Its cost later |
+//! |---|---|---|
+//! | A tail is *spilled* | its own bytes, in one write with dozens of others | The next write or query reads one block |
+//! | A patch is *parked* | a read and a write of the whole image | The next write reads that image |
+//! | A page of an interior | a write of the page | Every write and query below it reads the page, unless it is cached |
 
 use super::{Journal, ranking::sorted_lazily};
 use crate::{

@@ -3,6 +3,14 @@
 //! It learns that from its machine, before each signature, or from a peer that shows it an [incarnation](super::incarnations).
 //! The fence then stays shut until the next start, which finds the record in doubt. The server still follows the chain.
 //! It does not take over again by itself, or two copies that both run would never stop displacing each other.
+//!
+//! Shutting the fence is like a crash of the voter. The fence never reopens in that run, so the engine cannot send a
+//! vote that it has not journalled. Votes are recorded under the fence's lock, so none that was signed just before can
+//! end the doubt. The server also stops stamping the time, and announces nothing.
+//!
+//! On one machine the two folders can never both vote. The copy writes its note before it asks any peer. The original
+//! reads the note before it signs in view v, when it already holds a certificate for v - 1. If it saw no note, that
+//! certificate is older than the copy's questions, so v is at most the copy's M + 2.
 
 use parking_lot::Mutex;
 use std::sync::Arc;

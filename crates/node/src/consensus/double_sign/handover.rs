@@ -5,7 +5,36 @@
 //! as the committee stays the same, so each server also commits its incarnation to its row of `troth_servers`.
 //!
 //! Every folder that enters an epoch has that row. One that finds a higher incarnation there has been replaced. One that finds its
-//! own knows that all earlier folders will. Any other meets a new committee in doubt. `docs/epochs.md` has the argument.
+//! own knows that all earlier folders will. Any other meets a new committee in doubt.
+//!
+//! | At the start of an epoch's engine | The validator |
+//! |---|---|
+//! | It is suspect, or was so until about the last block of the epoch before. | is suspect, and asks the new committee |
+//! | It is not suspect, and the record is of an earlier epoch. | votes at once, even if it had to fetch a state |
+//! | The record is genuine, and of a later epoch. | casts no vote, since its data is older than its record |
+//! | The record is in doubt, or the fence is shut. | stays that way |
+//!
+//! A clearance names the epoch and the view M + 2 of its validator's last suspicion, and holds in later epochs only if
+//! that epoch's last block is of a later view. A block that was final when the validator started is of view M + 1 at
+//! most, so a later last block proves that the next epoch had not begun. Otherwise its disk may have gone back from
+//! there. A suspect still signs headers, since an epoch ends only with the certificate of its last. A process that
+//! voted in the epoch before skips the wait for a chain that stands still, since no disk was rolled back under it.
+//!
+//! | The row's incarnation is | The folder |
+//! |---|---|
+//! | higher than its own | has been replaced. A running process shuts its fence, and a new start is in doubt |
+//! | its own | votes at once |
+//! | lower, and it last voted in the same committee | votes at once, since the same peers still hold its incarnation |
+//! | lower, and the committee has changed | begins in doubt, and announces a new incarnation to the new committee |
+//!
+//! A row that has changed since the epoch began counts as lower, since an earlier folder would not find that change.
+//!
+//! The upgrade from Troth 0.1.0 relies on the third case, because rules 1 have no such row. The peers that saved the
+//! incarnation share an honest one with those that an earlier folder hears in any later epoch. That peer saved the
+//! incarnation before it left the old epoch, so it shows it before the earlier folder votes in a later one.
+//!
+//! The views in vote records and incarnations include the views in which all earlier epochs ended, so that they can be
+//! compared across epochs.
 
 use super::fence::IsShut;
 use crate::{Epoch, VoteRecord};

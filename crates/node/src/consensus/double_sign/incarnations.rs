@@ -7,7 +7,33 @@
 //! The number's high bits name a history. A second history raises those, since no backup knows how far the first one got.
 //!
 //! Peers show it in their answers at a start, and in reminders for as long as they run.
-//! `docs/consensus.md` has the argument.
+//!
+//! # Why the old folder hears of its copy
+//!
+//! Every start hears G = min(2f + 1, n - 1 - f) peers, which is 2 among four validators and 7 among twelve. An
+//! incarnation is at least M + 2, and only the validator's own key can authenticate it.
+//!
+//! - A validator in doubt votes only once max(2f + 1, n - 1 - f) peers show its incarnation. Those and the G that the
+//!   old folder hears add up to n + f. Among n - 1 peers they share f + 1, so one is honest. The old folder is then
+//!   suspect, and M + 2 covers the copy's votes. A peer that has since lost its data counts among the f. So once over f
+//!   validators lie or have lost votes, a second copy of a folder counts as Byzantine.
+//! - A Byzantine peer cannot silence a validator that was never replaced. It cannot forge an incarnation, and a folder
+//!   saves its own before sending it. It can withhold one from a copy that died while announcing and show it later,
+//!   which costs one restart.
+//! - A copy that was vouched for announces an incarnation after hearing G peers, but waits only for n - 1 - f to save
+//!   it. If n > 3f + 1, those still share f + 1 with the 2f + 1 that the old folder hears. The vouching covers the
+//!   incarnations up to the last vote in the folder's `data`, and a later one overrules it.
+//! - A restart from backups begins above all earlier incarnations. The low 38 bits of the number are a view, and the
+//!   high 26 name a history. `--despite-lost-votes` takes the next history, or the clock's time in units of 64 s if
+//!   that is higher. The clock can only raise the number, so safety does not rest on it. A second attempt within 64 s
+//!   can reuse a history, and a Byzantine peer can then make the validator take itself for replaced.
+//!
+//! Among exactly 3f + 1 validators, no protocol can protect a vouched copy from its old folder. Divide the 3f peers
+//! into groups A, B and L of f each. Vouching exists so that a validator can continue while f peers are down, so the
+//! copy must vote after hearing only A and L. If the old folder's machine has not rebooted, it takes its start for one
+//! after a crash, and must vote unattended after hearing only B and L. If L lies and messages between the two sides are
+//! delayed, the old folder sees exactly what it would see if no copy existed. Both sides are then quorums. For the same
+//! reason, two vouched copies announce the same number if the second hears only liars and peers that missed the first.
 
 use commonware_cryptography::{Blake3, Hasher, blake3::Digest};
 use commonware_storage::metadata::{self, Metadata};

@@ -10,7 +10,31 @@
 //!   message that came before the question. A peer answers however far behind it is, and whether or not it votes.
 //!
 //! Either way the original cannot vote after M + 2, which is as far as its copy [stays silent](super::rejoin_check).
-//! `docs/consensus.md` has the argument.
+//!
+//! # Why the original cannot vote after M + 2
+//!
+//! A lease takes grants from G = min(2f + 1, n - 1 - f) peers, and a copy in doubt finds M a second time, after its
+//! peers have saved its incarnation. The granting peers share an honest peer P with those that saved the incarnation.
+//! If P's grant shows the incarnation, the fence shuts. So P sent its grant before it saved the incarnation. The
+//! original's engine votes in view v only after seeing a certificate for v - 1, or the votes that make one, and there
+//! are two cases.
+//!
+//! 1. A grant by view let one of those messages pass. Then P had journalled a certificate for some c ≥ v - 2 before it
+//!    saved the incarnation. Its later answer to the copy shows c or more, so M ≥ v - 2. A peer reads its view before
+//!    the incarnation for a grant, and after it for an answer, so no race breaks this order.
+//! 2. Grants by nonce let all of them pass. Then every peer's signature in that certificate existed before P saved the
+//!    incarnation, and so before the copy's second questions. Step 4 of the argument in `rejoin_check.rs` gives
+//!    M ≥ v - 2.
+//!
+//! P could grant the view of the finalization from which its engine starts, and crash before journalling it. But a
+//! quorum had journalled that view's notarization before voting to finalize it, so step 4 covers that too. P's answer
+//! at the original's start is also a grant, but may show a certificate for c that P has not synced. So that answer
+//! grants only the views up to c, for which the certificate's signatures give case 2.
+//!
+//! No step uses a clock. The lease only delays or drops messages, as a network may, so it cannot harm the engine's
+//! safety. It cannot stop the chain either, because at least G honest peers remain, and each answers a nonce from the
+//! moment that it starts. A vouched copy abstains from no view, so its original can still vote in the views that its
+//! last grants cover.
 
 use commonware_codec::{Decode, DecodeExt, RangeCfg};
 use commonware_consensus::Viewable;

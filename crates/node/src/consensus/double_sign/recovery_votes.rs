@@ -7,7 +7,32 @@
 //!
 //! No engine is sent a second, since one that holds a forgotten vote to finalise would ban its signer. The servers that
 //! abstain exchange their seconds, and send the engines a whole certificate.
-//! `docs/consensus.md` has the argument.
+//!
+//! # Why a second is safe
+//!
+//! A server promises a view once its own engine or 2f + 1 peers have entered it, unless its journal has a vote to
+//! finalize it. It seconds the view once the engines of 2f + 1 peers have voted to nullify it. It also does so once
+//! every validator has voted for that or promised, if 2f + 1 disks are whole, or once a group that witnesses have
+//! released has.
+//!
+//! 1. A second is never a vote for a block, so a view still has at most one notarized block.
+//! 2. A seconded view can never be finalized. In the first case, f + 1 honest validators have voted to nullify. None of
+//!    them has voted to finalize that view, none will, and a quorum can spare only f. In the other cases, any quorum's
+//!    votes to finalize would include that of an honest validator that has lost nothing, and has promised or voted
+//!    otherwise.
+//! 3. A second therefore needs no journal. It may contradict a lost vote to finalize, but that vote can be in no
+//!    certificate. Such a pair of votes is thus no proof of a lie.
+//! 4. The bound M + 2 still holds. A validator promises view v only once a certificate for v - 1 is synced. Whatever it
+//!    loses later, it is not trusted until it holds one again.
+//! 5. A promise is written to the vote record first, and outlasts a vouching. Only `--despite-lost-votes` erases it.
+//!    Neither a promise nor a second changes whether a disk is whole.
+//! 6. The next block has a parent. A power cut can leave a notarization whose block is on no disk. No engine leaves
+//!    that view, so it is the one that all promise and second.
+//!
+//! `troth disk recover --liars K` lowers each 2f + 1 to f + 1 + K. If more than K validators are Byzantine, points 2
+//! and 4 fail and the chain can fork, so only an operator may do that. No copy or snapshot keeps the lower bound, and
+//! the validator's next vote removes it. With f or fewer intact disks no K is enough, since a quorum may have confirmed
+//! a write that none of them saw.
 
 use commonware_codec::Encode;
 use commonware_consensus::{

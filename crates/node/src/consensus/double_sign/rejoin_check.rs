@@ -17,7 +17,43 @@
 //! An operator who has lost the newest data can allow a second history. What peers show then silences nobody.
 //!
 //! In every case it first executes all that its peers showed to be final.
-//! `docs/consensus.md` has the argument, and says what is not covered.
+//!
+//! # Why no lost vote is contradicted
+//!
+//! `docs/consensus.md` defines the terms. A quorum is q, b validators are Byzantine, and r have lost votes. Every row
+//! that applies counts:
+//!
+//! | At the start | The validator abstains through |
+//! |---|---|
+//! | The disk is whole. | the view before its last vote. In the record's view it proposes and notarizes nothing |
+//! | The record is genuine, and the journal lacks its vote. | the record's view |
+//! | The record holds a promise. | the view before that. In the promised view it does not vote to finalize |
+//! | The validator is suspect. | M + 2 |
+//!
+//! A suspect's first vote after that gives it a clearance, and ends any doubt.
+//!
+//! 1. With a clearance, no vote is later than the record. The engine's voter is blocked until the record is synced and
+//!    copied. A copy of the files has another birth time or inode, and an older record differs from the copy in memory.
+//!    A suspect erases that copy, and writes none before its first vote, so starting it again does not clear it.
+//! 2. A crash never looks like a restore. The journal is synced before the record, a rename is atomic, and a record
+//!    that is one write ahead of its copy still matches. Nothing depends on a device number or on a correct wall clock.
+//! 3. With a clearance, the validator contradicts no lost vote. It never votes below the view of its journal's last
+//!    vote, and votes in that view only if the disk is whole. Damage cuts off the end of the journal, so the journal
+//!    then holds the earlier vote of that view too. The only later vote that it can have lost is to notarize in the
+//!    record's view. It does not cast that one, and a vote to nullify or finalize contradicts no vote to notarize.
+//! 4. For a suspect, M + 2 bounds the lost votes. A vote in view v needed a certificate for v - 1, which q validators
+//!    signed, each while it held a certificate for v - 2. The nonce makes every answer later than that. So M ≥ v - 2 if
+//!    one honest signer answers that has forgotten nothing. Of 2f + 1 trusted peers, f + 1 are honest, so one of those
+//!    is a signer. If it has lost data since, it abstains through v - 2 at least, by step 3 or by this same argument,
+//!    and is trusted only once it holds that view's certificate. If all peers answer, then so do all the signers, and
+//!    since r + b < q, one of them neither lies nor has lost anything.
+//!
+//! The 2f + 1 whole disks make sure of r + b < q for the losses that are noticed. So backups start no second history
+//! unless operators ask for one.
+//!
+//! A validator that the quorum needs waits 2 s before it votes, unless every peer answers it and f of them are not
+//! voting either. If a block that was made after its start is of a lower view than its recorded vote allows, the record
+//! is of another history, and the validator goes on as a restored one does.
 
 use commonware_consensus::Viewable;
 use commonware_cryptography::{blake3::Digest, certificate::Scheme as _};

@@ -10,7 +10,7 @@
 //! - A smaller group of whole disks, as long as those that lie or have lost votes are within the bound of the members' list of
 //!   witnesses. It counts only once those have [released](crate::release) the validator.
 //!
-//! No time that passes makes a smaller group enough. `docs/consensus.md` has the argument.
+//! No time that passes makes a smaller group enough. `docs/consensus.md` says why.
 
 use commonware_utils::Participant;
 use std::collections::BTreeMap;

@@ -3,6 +3,10 @@
 //! Asking is not enough. A validator with an old folder knows neither of a newcomer nor where it is, so the newcomer must call.
 //! Only a server that gets no headers takes in what it is told. One whose chain runs learns from the chain, and calls only the
 //! validators to which it has no link.
+//!
+//! A validator calls every URL that it knows at its start, and whenever it has had no new header for 3 s. The two
+//! exchange the addresses that were signed in the last five minutes, and the proofs that either lacks. What a validator
+//! signs from its `[advertise]` overrules the chain and the files, until the chain has run for a minute.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{

@@ -1,4 +1,7 @@
 //! The file that makes a backup's state believable without any server.
+//!
+//! It holds the state's block, a certificate, the headers between the two, and the proofs of all ended epochs. Its
+//! first byte is 2 if the backup may be stale, and otherwise 1.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

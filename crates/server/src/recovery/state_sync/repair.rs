@@ -6,6 +6,11 @@
 //! Peers that have restarted may have no certificate for that height, and get none without this server. They are then asked
 //! for the rows without one, since the segment's seal vouches for them. The two ways run side by side, because the only peer
 //! that has a certificate may be a liar.
+//!
+//! A repair falls back to a state sync if it finds no damaged image, if the rows do not match the seal, if more than
+//! one segment is damaged for every 2,048 rows, or if the queries find more rows than the state holds. While the chain
+//! stands still the last two limits end no repair, since no honest peer may be able to offer an equally new state. A
+//! comb's summary covers its hole too, so the query for a comb near the top of a trie fetches most of the table.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
