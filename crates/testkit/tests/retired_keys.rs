@@ -1,4 +1,4 @@
-//! The attackers in the table of `docs/guarantees.md#retired-keys`, against a client whose `network.json` names a publisher.
+//! The attackers in the table of `promise-check/ATTACKS.md#retired-keys`, against a client whose `network.json` names a publisher.
 //! Those that need no publisher are in `following.rs`.
 
 use std::{
