@@ -175,8 +175,7 @@ impl Alteration {
                 annotations.views.push(View::new(name, columns.clone(), query, Some(&binding)));
             }
             Self::DropView { name } => {
-                let view = annotations.views.iter_mut().find(|view| view.name == *name && !name.is_empty());
-                view.filter(|_| catalogue.materialized_view_named(name).is_none())?.give_role(Role::former_name(name));
+                annotations.view(name).filter(|_| catalogue.materialized_view_named(name).is_none())?;
                 annotations.drop_view(name);
             }
             Self::Comment(comment @ Comment { relation, column, text }) => {
@@ -302,7 +301,7 @@ impl Table {
 }
 
 impl Role {
-    fn former_name(name: &str) -> Self {
+    pub(super) fn former_name(name: &str) -> Self {
         let hash = digest(Domain::FormerName, name.as_bytes());
         Self::FormerName(hash.0[..8].iter().fold(0, |start, &byte| start << 8 | u64::from(byte)))
     }

@@ -1,7 +1,7 @@
 //! The part of a schema that only clients read. The state root commits to it, so no server can say what a view means.
 
 use crate::{
-    Malformed, Rules, Table, View,
+    Malformed, Role, Rules, Table, View,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,9 +35,13 @@ impl Annotations {
         self.views.iter().filter(|view| !view.name.is_empty())
     }
 
-    /// Takes its name and its comments from a view. It keeps its id and its query, which later views may use.
+    /// Takes its name and its comments from a view. It keeps its id and its query, which later views may use, and the
+    /// hash of its name, by which whatever takes that name is dated.
     pub fn drop_view(&mut self, name: &str) {
-        self.views.iter_mut().filter(|view| view.name == name).for_each(|view| view.name.clear());
+        for view in self.views.iter_mut().filter(|view| view.name == name) {
+            view.give_role(Role::former_name(name));
+            view.name.clear();
+        }
         self.comments.retain(|comment| comment.relation != name);
     }
 

@@ -198,6 +198,13 @@ fn the_past_of_a_name_that_has_passed_to_or_from_a_view_is_refused() {
         ),
         ("CREATE OR REPLACE VIEW towns AS SELECT count(*) FROM cities WHERE id > 1", "towns"),
         ("DROP VIEW towns; CREATE TABLE towns (id INT PRIMARY KEY)", "towns"),
+        ("DROP MATERIALIZED VIEW takings; CREATE TABLE takings (id INT PRIMARY KEY)", "takings"),
+        ("DROP MATERIALIZED VIEW takings; ALTER TABLE notes RENAME TO takings", "takings"),
+        ("DROP TABLE sales CASCADE; CREATE VIEW takings AS SELECT 1 AS shop", "takings"),
+        (
+            "DROP MATERIALIZED VIEW takings; CREATE MATERIALIZED VIEW takings AS SELECT shop, count(*) FROM sales GROUP BY shop",
+            "takings",
+        ),
     ] {
         let mut network = Network::of_shops();
         let before = network.height();
