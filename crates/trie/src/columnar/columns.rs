@@ -74,7 +74,8 @@ impl Kind {
 impl Fields {
     /// `starts` has the first row of each group.
     pub fn of(shape: &Shape, items: &[Item], starts: &[usize]) -> Result<Self, Malformed> {
-        let rows = items.iter().map(|item| row::decode(&shape.table, item.row)).collect::<Result<Vec<_>, _>>()?;
+        let rows =
+            items.iter().map(|item| row::decode_as_stored(&shape.table, item.row)).collect::<Result<Vec<_>, _>>()?;
         let mut forks = Vec::from_iter(items.iter().map(|item| i64::from(item.fork)));
         // A group's first fork is stored with its seal, and is far from the others.
         starts.iter().rev().for_each(|&row| forks[row] = forks[(row + 1).min(items.len() - 1)]);

@@ -312,16 +312,7 @@ fn rows_of_any_width_with_any_values_come_back_from_their_columns() {
         }
         // Rows that a faulty decoder spoilt would only be stored in the other form, and come back all the same.
         let rows = Vec::from_iter(world.state.rows[0].values().take(1 + 5 * seed as usize));
-        let (mut run, mut image) = (Vec::new(), Vec::new());
-        for page in rows.chunks(24) {
-            wire::put_varint(&mut run, page.len() as u64);
-            wire::put_bytes(&mut run, &[1; 40]);
-            for row in page {
-                wire::put_varint(&mut run, 0);
-                wire::put_bytes(&mut run, row);
-            }
-        }
-        wire::put_bytes(&mut image, &run);
+        let image = image_of(&rows);
         assert_eq!(pack_image(&world.shapes[0], &image).unwrap()[0], 160, "seed {seed} is stored by columns");
 
         let mut bulk = Bulk::new(&world.shapes[0], &world.storage);
@@ -331,6 +322,37 @@ fn rows_of_any_width_with_any_values_come_back_from_their_columns() {
         world.save().unwrap();
         world.read_all(&world.state).unwrap();
     }
+}
+
+#[test]
+fn an_image_with_a_filled_column_stays_in_columns() {
+    let mut shape = World::new(AMPLE).shapes[0].clone();
+    shape.table.add_column(Column { fill: 7.into(), ..Column::optional("size", Type::Integer) });
+    shape.table.add_column(Column { fill: "none".into(), ..Column::optional("tag", Type::Bytes) });
+    let rows = Vec::from_iter((0..60).map(|id| {
+        let size = [Cell::Int(7), Cell::Null, Cell::Int(id)][id as usize % 3];
+        let tag = [Cell::Bytes(b"none"), Cell::Null, Cell::Bytes(b"x")][id as usize / 20];
+        row::encode_in(
+            &shape.table,
+            &[Cell::Int(1), Cell::Null, Cell::Int(id), Cell::Null, Cell::Bytes(b""), size, tag],
+        )
+    }));
+    // Only a form that gives the image back is chosen.
+    assert_eq!(pack_image(&shape, &image_of(&Vec::from_iter(&rows))).unwrap()[0], 160);
+}
+
+fn image_of(rows: &[&Vec<u8>]) -> Vec<u8> {
+    let (mut run, mut image) = (Vec::new(), Vec::new());
+    for page in rows.chunks(24) {
+        wire::put_varint(&mut run, page.len() as u64);
+        wire::put_bytes(&mut run, &[1; 40]);
+        for row in page {
+            wire::put_varint(&mut run, 0);
+            wire::put_bytes(&mut run, row);
+        }
+    }
+    wire::put_bytes(&mut image, &run);
+    image
 }
 
 /// Counts what is written, and has no room for long writes.
