@@ -40,12 +40,17 @@ pub fn is_typed() -> bool {
 /// Asks for a new passphrase, twice.
 pub fn encrypt(plain: &str) -> Result<String> {
     let passphrase = ask("New passphrase: ")?;
-    let length = passphrase.chars().count();
-    ensure!(length >= CHARACTERS_MIN, "a passphrase needs at least {CHARACTERS_MIN} characters; try five random words");
+    check_length(&passphrase)?;
     if is_typed() {
         ensure!(ask("The same again: ")? == passphrase, "the two passphrases differ");
     }
     seal(plain, &passphrase, ITERATIONS).ok().context("cannot encrypt the key")
+}
+
+fn check_length(passphrase: &str) -> Result<()> {
+    let length = passphrase.nfc().count();
+    ensure!(length >= CHARACTERS_MIN, "a passphrase needs at least {CHARACTERS_MIN} characters; try five random words");
+    Ok(())
 }
 
 /// Asks for the passphrase of the file at `path`, which holds `text`.
@@ -124,6 +129,12 @@ fn wrapping_key(passphrase: &str, salt: &[u8], iterations: NonZeroU32) -> Result
 
 fn cipher(key: &[u8; 32]) -> Result<LessSafeKey, Unspecified> {
     UnboundKey::new(&AES_256_GCM, key).map(LessSafeKey::new)
+}
+
+#[test]
+fn an_accent_does_not_count_towards_the_length() {
+    assert!(check_length(&"e\u{301}".repeat(CHARACTERS_MIN - 1)).is_err());
+    assert!(check_length(&"e\u{301}".repeat(CHARACTERS_MIN)).is_ok());
 }
 
 #[test]

@@ -71,7 +71,7 @@ export function Unlock({ file, onDone }: { file: string; onDone?(): void }) {
 export function NewPassphrase({ label, onChosen }: { label: string; onChosen(passphrase: string): Promise<void> }) {
   async function check(fields: FormData) {
     const passphrase = String(fields.get("passphrase"));
-    if ([...passphrase].length < PASSPHRASE_LENGTH_MIN) {
+    if ([...passphrase.normalize("NFC")].length < PASSPHRASE_LENGTH_MIN) {
       throw new Error(`a passphrase needs at least ${PASSPHRASE_LENGTH_MIN} characters. Try five random words`);
     }
     if (passphrase !== fields.get("again")) throw new Error("the two passphrases differ");
