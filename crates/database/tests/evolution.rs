@@ -61,7 +61,7 @@ fn commit(database: &Database, state: &State, statements: &[&str]) -> State {
     };
     let parent = Header { height: state.height(), ..founding.header() };
     let bind = |sql: &&str| match troth_sql::parse(sql, &[], catalogue).unwrap() {
-        Command::Write(statements) => statements,
+        Command::Write(writes) => writes.statements,
         _ => panic!("{sql} is not a write"),
     };
     let statements = statements.iter().flat_map(bind).collect();

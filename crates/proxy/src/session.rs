@@ -20,8 +20,8 @@ use super::{
 };
 use pgwire::messages::response::TransactionStatus;
 use std::{collections::HashMap, mem, rc::Rc};
-use troth_model::{Datum, Governance, Height, Statement};
-use troth_sql::Command;
+use troth_model::{Datum, Governance, Statement};
+use troth_sql::{Command, Writes};
 
 const PORTALS_MAX: usize = 64;
 const UNSENT: &str = "none yet: nothing is sent until the transaction commits";
@@ -343,18 +343,12 @@ impl<'a> Session<'a> {
     fn on_ledger(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
         self.ledger.takes_last_known &= is_last && matches!(statement.body, Body::Ledger { is_query: true, .. });
         let (zone, now) = (statement.zone_in(self.settings.zone()), self.transaction.now);
-        // Another session may bring a newer catalogue at any time, so a write is signed with the one that it was bound to.
-        let bind = || {
-            let catalogue = self.ledger.catalogue();
-            let (command, needs_newest) = statement.command(values, zone, now, &catalogue)?;
-            Checked::Ok(((command, catalogue.altered_at()), needs_newest))
-        };
+        let bind = || statement.command(values, zone, now, &self.ledger.catalogue());
         let command = bind();
         let needs_newest = command.as_ref().map_or_else(|problem| problem.may_be_outdated, |&(_, needs)| needs);
-        let ((command, planned_at), _) =
-            if needs_newest && self.ledger.refresh_catalogue()?? { bind() } else { command }?;
+        let (command, _) = if needs_newest && self.ledger.refresh_catalogue()?? { bind() } else { command }?;
         let verb = match command {
-            Command::Write(statements) => return self.write(statements, planned_at, is_last).map(Progress::Done),
+            Command::Write(writes) => return self.write(writes, is_last).map(Progress::Done),
             Command::PlannedWrite(plan) => return self.planned_write(plan, is_last),
             Command::Batches(batches) => return self.write_in_batches(*batches, is_last),
             Command::Select(_) => "SELECT",
@@ -370,8 +364,8 @@ impl<'a> Session<'a> {
     }
 
     /// Returns its tag.
-    fn write(&mut self, statements: Vec<Statement>, planned_at: Height, is_last: bool) -> Checked<String> {
-        let verb = match statements.first() {
+    fn write(&mut self, writes: Writes, is_last: bool) -> Checked<String> {
+        let verb = match writes.first() {
             Some(Statement::Insert { .. } | Statement::Upsert(_) | Statement::ReserveIds { .. }) => "INSERT",
             Some(Statement::Update { .. }) => "UPDATE",
             Some(Statement::Delete { .. }) => "DELETE",
@@ -388,10 +382,10 @@ impl<'a> Session<'a> {
         };
         self.check_may_write(verb)?;
         let count = if is_last && !self.transaction.has_written() {
-            self.write_and_commit(statements, planned_at)?
+            self.write_and_commit(writes)?
         } else {
-            let count = self.transaction.write(&mut self.ledger, statements, self.settings.is_repeatable())?;
-            self.transaction.note_plan(planned_at);
+            let count = self.transaction.write(&mut self.ledger, writes.statements, self.settings.is_repeatable())?;
+            self.transaction.note_plan(writes.planned_at);
             self.ledger.warrant = UNSENT.into();
             count
         };
@@ -403,7 +397,7 @@ impl<'a> Session<'a> {
     }
 
     /// Commits a transaction's only write, and returns how many rows it wrote.
-    fn write_and_commit(&mut self, statements: Vec<Statement>, planned_at: Height) -> Checked<u64> {
+    fn write_and_commit(&mut self, Writes { statements, planned_at }: Writes) -> Checked<u64> {
         let (catalogue, is_repeatable) = (self.ledger.catalogue(), self.settings.is_repeatable());
         let mut transaction = self.end();
         transaction.note_plan(planned_at);

@@ -262,7 +262,7 @@ impl Transaction {
         let TransactionBody { reads, mut statements, stamped_at, planned_at } =
             draft.close().map_err(|invalid| (invalid.into(), None))?;
         (self.intent.stamped_at, self.now) = (self.intent.stamped_at.or(stamped_at), self.now.or(stamped_at));
-        planned_at.into_iter().for_each(|height| self.intent.note_plan(height));
+        self.note_plan(planned_at);
         // As in PostgreSQL, a write takes the snapshot too.
         let reads = reads.or(height.filter(|_| is_repeatable).map(|height| Reads { height, ranges: Vec::new() }));
         let writes = statements.split_off(seen_count);
@@ -280,11 +280,11 @@ impl Transaction {
         let Some((table, condition)) = replaced(&statements).map(|(table, condition)| (table, condition.clone()))
         else {
             let count = inserted(&statements);
-            self.run(ledger, Command::Write(statements), is_repeatable)?;
+            self.run(ledger, Command::Write(statements.into()), is_repeatable)?;
             return self.check_size().map(|()| count);
         };
         let place = self.writes();
-        self.run(ledger, Command::Write(statements), is_repeatable)?;
+        self.run(ledger, Command::Write(statements.into()), is_repeatable)?;
         // A guard neither fixes the height, nor outlives a ROLLBACK TO as the client's knowledge does.
         let is_read = self.is_repeatable == Some(true) || self.has_savepoint();
         let count = match self.effects.rows_replaced().filter(|_| !is_read) {
@@ -379,8 +379,8 @@ impl Transaction {
     }
 
     /// See [`TransactionBody::note_plan`].
-    pub fn note_plan(&mut self, altered_at: Height) {
-        self.intent.note_plan(altered_at);
+    pub fn note_plan(&mut self, planned_at: Option<Height>) {
+        planned_at.into_iter().for_each(|height| self.intent.note_plan(height));
     }
 
     pub fn save(&mut self, name: &str, changed_settings: usize, opened_portals: u64) -> Checked<()> {

@@ -33,6 +33,7 @@ mod zone;
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::Arc;
 
 use troth_model::{Alphabet, Catalogue, Column, ColumnId, Datum, Height, Rules, Table, TableId, Type};
 
@@ -98,14 +99,14 @@ fn other_than_query<'a>(
     statement: &'a Statement,
     catalogue: &'a Catalogue,
 ) -> Checked<Command> {
-    Ok(match statement {
+    let mut command = match statement {
         Statement::Select(_) | Statement::Explain(_) => unreachable!("a query is bound by the caller"),
         Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => binder.write(statement, catalogue)?,
         Statement::Batch(batch) => binder.batches(batch, catalogue)?,
         Statement::Erase(erase) => {
-            Command::Write(vec![troth_model::Statement::Erase(binder.erase(erase, catalogue, false)?)])
+            Command::Write(vec![troth_model::Statement::Erase(binder.erase(erase, catalogue, false)?)].into())
         }
-        Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
+        Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?.into()),
         Statement::Grant { .. } | Statement::AlterKey { .. } | Statement::Revoke { .. } | Statement::Replace { .. }
             if binder.unbound.is_some() =>
         {
@@ -113,17 +114,23 @@ fn other_than_query<'a>(
         }
         Statement::Grant { key, name, proof, scope } => {
             let scope = scope.as_ref().map(|scope| binder.set_scope(key, scope, catalogue)).transpose()?;
-            Command::Write([binder.grant(key, name, proof)?].into_iter().chain(scope).collect())
+            Command::Write(Vec::from_iter([binder.grant(key, name, proof)?].into_iter().chain(scope)).into())
         }
-        Statement::AlterKey { key, scope } => Command::Write(vec![binder.set_scope(key, scope, catalogue)?]),
-        Statement::Revoke { key } => Command::Write(vec![binder.revoke(key)?]),
-        Statement::Replace { old, new, consents } => Command::Write(vec![binder.replace(old, new, consents)?]),
+        Statement::AlterKey { key, scope } => Command::Write(vec![binder.set_scope(key, scope, catalogue)?].into()),
+        Statement::Revoke { key } => Command::Write(vec![binder.revoke(key)?].into()),
+        Statement::Replace { old, new, consents } => Command::Write(vec![binder.replace(old, new, consents)?].into()),
         Statement::Govern(written) => binder.governance(written, catalogue)?,
         Statement::Begin { is_read_only } => Command::Begin { is_read_only: *is_read_only },
         Statement::Commit => Command::Commit,
         Statement::Rollback => Command::Rollback,
         Statement::Savepoint(action, name) => Command::Savepoint(*action, name.text.clone()),
-    })
+    };
+    match &mut command {
+        Command::Write(writes) => writes.planned_at = Some(catalogue.altered_at()),
+        Command::PlannedWrite(plan) => Arc::make_mut(plan).planned_at = Some(catalogue.altered_at()),
+        _ => {}
+    }
+    Ok(command)
 }
 
 fn bytes_of(parameter: &Datum) -> usize {

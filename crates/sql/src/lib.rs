@@ -40,10 +40,11 @@ mod total;
 mod write_check;
 mod write_plan;
 mod writer;
+mod writes;
 
 use std::sync::Arc;
 
-use troth_model::{Catalogue, Datum, Index, Statement, Table};
+use troth_model::{Catalogue, Datum, Index, Table};
 
 pub use batches::Batches;
 pub use bind::constants::{Arguments, Constants};
@@ -72,6 +73,7 @@ pub use total::Total;
 pub use write_check::{Effects, Violation, WriteCheck};
 pub use write_plan::{Generation, ResolvedWrite, WritePlan};
 pub use writer::Writer;
+pub use writes::Writes;
 
 /// The version of the way in which a query becomes scans, which a saved answer records.
 ///
@@ -88,7 +90,7 @@ pub enum Command {
     Select(Plan),
     Explain(Plan),
     /// One statement, except that an ASSERT makes a guard of each of its comparisons.
-    Write(Vec<Statement>),
+    Write(Writes),
     /// A write with `ON CONFLICT` or `RETURNING`.
     PlannedWrite(Arc<WritePlan>),
     /// A write that takes many transactions.

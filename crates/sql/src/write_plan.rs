@@ -26,7 +26,7 @@ use troth_model::{
 };
 
 use crate::writer::Writer;
-use crate::{Command, ErrorKind, Formula, Heading, Kind, Operand, Plan, Provenance, SqlError, ValueError};
+use crate::{Command, ErrorKind, Formula, Heading, Kind, Operand, Plan, Provenance, SqlError, ValueError, Writes};
 
 pub(crate) use conflict::{Assignment, DoUpdate, Holders, OnConflict};
 pub use generating::Generation;
@@ -54,6 +54,8 @@ pub struct WritePlan {
     /// See [`Plan::labels_as_text`].
     pub labels_as_text: Vec<Type>,
     pub(crate) provenance: Option<Provenance>,
+    /// See [`Writes::planned_at`].
+    pub planned_at: Option<Height>,
     /// The time that the client has filled in, if it has.
     pub stamped_at: Option<Timestamp>,
     /// See [`Self::for_effect`].
@@ -90,6 +92,7 @@ impl WritePlan {
             outputs: Vec::new(),
             labels_as_text: Vec::new(),
             provenance: None,
+            planned_at: None,
             stamped_at: None,
             is_for_effect: false,
             is_in_transaction: false,
@@ -107,12 +110,12 @@ impl WritePlan {
                 Self { is_for_effect: self.is_plain() || !plan.is_plain(), ..plan }.into()
             }
             Command::PlannedWrite(plan) => plan,
-            Command::Write(mut statements) => {
+            Command::Write(Writes { mut statements, planned_at }) => {
                 let statement = statements.pop().expect("a write of rows is one statement");
                 let id = statement.written_table().expect("it writes rows");
                 let table = catalogue.table(id).expect("it was bound to that table");
                 let plan = Self::new(id, table, catalogue.rules(), statement);
-                Self { provenance: Some(provenance.under(catalogue)), ..plan }.into()
+                Self { provenance: Some(provenance.under(catalogue)), planned_at, ..plan }.into()
             }
             _ => unreachable!("the text alone decides whether it is a write"),
         }))
@@ -124,11 +127,6 @@ impl WritePlan {
         let plan = Arc::make_mut(plan);
         plan.provenance = provenance;
         plan.source.iter_mut().for_each(|source| source.query.set_now(now));
-    }
-
-    /// When its table had last been altered, by the catalogue that planned it.
-    pub fn altered_at(&self) -> Height {
-        self.table.altered_at()
     }
 
     /// Whether it would write other rows if its table gained or lost a UNIQUE.
@@ -259,7 +257,7 @@ impl WritePlan {
     pub fn for_effect(&self) -> Command {
         let plan = self.with_fallible_outputs();
         if plan.is_plain() {
-            return Command::Write(vec![plan.statement]);
+            return Command::Write(Writes { statements: vec![plan.statement], planned_at: plan.planned_at });
         }
         Command::PlannedWrite(plan.into())
     }

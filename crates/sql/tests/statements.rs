@@ -28,11 +28,15 @@ fn column(table: &str, name: &str) -> ColumnId {
     CATALOGUE.find(table).unwrap().1.column(name).unwrap()
 }
 
+fn write(statement: Statement) -> Command {
+    Command::Write(troth_sql::Writes { statements: vec![statement], planned_at: Some(CATALOGUE.altered_at()) })
+}
+
 #[test]
 fn an_insert_fills_in_defaults() {
     let rows =
         vec![vec![1.into(), 2.into(), "it's".into(), 0.into()], vec![i64::MIN.into(), 2.into(), "".into(), 0.into()]];
-    let insert = Command::Write(vec![Statement::Insert { table: CATALOGUE.find("funds").unwrap().0, rows }]);
+    let insert = write(Statement::Insert { table: CATALOGUE.find("funds").unwrap().0, rows });
     assert_eq!(
         command(
             "insert into FUNDS (name, id, charity) values ('it''s', 1, 1+1), (DEFAULT, -9223372036854775808, '2');"
@@ -59,7 +63,7 @@ fn an_update_is_worked_out_by_servers() {
     let (table, condition) =
         (CATALOGUE.find("funds").unwrap().0, Condition::Compare(id, Comparison::Greater, 7.into()));
     let update = Statement::Update { table, set: vec![(budget, less)], condition };
-    assert_eq!(command("UPDATE funds SET budget = budget - 5 * 100 WHERE 7 < funds.id"), Command::Write(vec![update]));
+    assert_eq!(command("UPDATE funds SET budget = budget - 5 * 100 WHERE 7 < funds.id"), write(update));
 }
 
 #[test]

@@ -190,7 +190,7 @@ impl TestChain {
         splitter.push(sql);
         splitter.finish();
         let statement = |text: String| match troth_sql::parse(&text, &[], self.catalogue()) {
-            Ok(Command::Write(statements)) => statements,
+            Ok(Command::Write(writes)) => writes.statements,
             other => panic!("{text} is not a write: {other:?}"),
         };
         std::iter::from_fn(|| splitter.next_statement()).flat_map(statement).collect()

@@ -154,6 +154,11 @@ impl PagedQuery {
         self.write.as_ref()?.plan.stamped_at
     }
 
+    /// See [`troth_sql::Writes::planned_at`]. A reply may have had the write planned again.
+    pub(crate) fn planned_at(&self) -> Option<Height> {
+        self.write.as_ref()?.plan.planned_at
+    }
+
     fn at_stage(
         plan: Arc<WritePlan>,
         query: Plan,

@@ -82,11 +82,6 @@ impl PagedQuery {
         }))
     }
 
-    /// The catalogue that its replies have proven, once one has come.
-    pub(crate) fn catalogue(&self) -> Option<&Catalogue> {
-        self.shared.catalogue.as_deref()
-    }
-
     /// The rows of the network's own tables that change whenever the schema does, if the statement's reads or writes would
     /// then be others. A transaction that reports them aborts if that happens before it commits.
     pub(crate) fn schema_ranges(&self) -> Vec<Range> {

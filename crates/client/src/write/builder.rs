@@ -6,7 +6,7 @@ use crate::{
 };
 use std::{mem, sync::Arc};
 use troth_model::{Catalogue, Condition, Guard, Height, Moment, Range, Reads, Statement, TableId, Timestamp};
-use troth_sql::{Command, Effects, Generation, SavepointAction, WritePlan, Writer};
+use troth_sql::{Command, Effects, Generation, SavepointAction, WritePlan, Writer, Writes};
 
 /// What is to be signed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -118,13 +118,15 @@ impl TransactionBuilder {
         // If this fails, no reading comes back.
         self.is_reading = true;
         (self.failed_reads, self.tables_at_risk) = Default::default();
-        self.unsettled_plan = matches!(command, Command::PlannedWrite(_)).then(|| catalogue.altered_at());
-        if let Command::Write(_) = command {
-            self.intent.note_plan(catalogue.altered_at());
+        self.unsettled_plan = None;
+        match &command {
+            Command::Write(writes) => self.intent.note_plan(writes.planned_at.unwrap_or(catalogue.altered_at())),
+            Command::PlannedWrite(plan) => self.unsettled_plan = plan.planned_at.or(Some(catalogue.altered_at())),
+            _ => {}
         }
         let reading = match command {
             Command::Write(_) | Command::PlannedWrite(_) if self.is_read_only => return Err(Invalid::ReadOnly),
-            Command::Write(statements) => match WritePlan::for_generating(&statements, catalogue) {
+            Command::Write(Writes { statements, .. }) => match WritePlan::for_generating(&statements, catalogue) {
                 Some(plan) if !self.skips_checks => self.generate(plan, catalogue)?,
                 _ => self.write(statements, catalogue),
             },
@@ -254,7 +256,7 @@ impl TransactionBuilder {
         let (schema_ranges, counts_as_read) = (reading.schema_ranges(), reading.counts_as_read());
         self.intent.stamped_at = self.intent.stamped_at.or(reading.stamped_at());
         if let Some(altered_at) = self.unsettled_plan.take() {
-            self.intent.note_plan(reading.catalogue().map_or(altered_at, Catalogue::altered_at));
+            self.intent.note_plan(reading.planned_at().unwrap_or(altered_at));
         }
         let guarded = reading.take_guarded().filter(|_| self.takes_guarded());
         let (is_guarded, write) = (guarded.is_some(), reading.take_write());
@@ -321,6 +323,12 @@ impl TransactionBuilder {
 }
 
 /// Writes that read nothing beforehand, and so cannot conflict.
+impl From<Writes> for TransactionBody {
+    fn from(Writes { statements, planned_at }: Writes) -> Self {
+        Self { statements, planned_at, ..Self::default() }
+    }
+}
+
 impl From<Vec<Statement>> for TransactionBody {
     fn from(statements: Vec<Statement>) -> Self {
         Self { statements, ..Self::default() }

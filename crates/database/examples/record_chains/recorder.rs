@@ -116,7 +116,7 @@ impl Recorder {
 
     pub fn parse(&self, text: &str) -> Vec<Statement> {
         match troth_sql::parse(text, &[], self.replica.state.catalogue()) {
-            Ok(Command::Write(statements)) => statements,
+            Ok(Command::Write(writes)) => writes.statements,
             other => panic!("{text:.300} is not a write: {other:?}"),
         }
     }

@@ -38,9 +38,10 @@ pub fn run(bytes: &[u8]) {
             Ok(Command::Select(plan)) => complete(Answer::new(plan, budget)),
             Ok(Command::Explain(plan)) => complete(Answer::explaining(plan, budget, TEST_CHAIN.catalogue())),
             // Servers must be able to read whatever a phone can sign.
-            Ok(Command::Write(write)) => {
-                execute(&TEST_CHAIN, SignedTransaction::decode(TEST_CHAIN.network.id, signed(write).bytes()).unwrap())
-            }
+            Ok(Command::Write(write)) => execute(
+                &TEST_CHAIN,
+                SignedTransaction::decode(TEST_CHAIN.network.id, signed(write.statements).bytes()).unwrap(),
+            ),
             Ok(_) => {}
             Err(error) => drop(error.to_string()),
         }

@@ -193,7 +193,7 @@ async fn others_funds(phone: &LightClient) -> Result<Vec<Vec<Datum>>, OpenhandEr
 
 fn statements(phone: &LightClient, sql: &str) -> Vec<Statement> {
     match troth_sql::parse(sql, &[], &phone.catalogue()) {
-        Ok(Command::Write(statements)) => statements,
+        Ok(Command::Write(writes)) => writes.statements,
         other => panic!("{sql:.200} is not a write: {other:?}"),
     }
 }

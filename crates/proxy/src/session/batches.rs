@@ -45,7 +45,7 @@ impl Session<'_> {
         let invalid = |error| Problem::from(Invalid::Sql(error));
         let found = self.ledger.select(batches.read_of_end(&catalogue).map_err(invalid)?)?;
         match batches.write(&found.rows, &catalogue).map_err(invalid)? {
-            Command::Write(statements) => self.write_and_commit(statements, catalogue.altered_at()),
+            Command::Write(writes) => self.write_and_commit(writes),
             Command::PlannedWrite(plan) => self.write_alone(&plan).map(|(_, count)| count),
             _ => unreachable!("it is an UPDATE or a DELETE"),
         }

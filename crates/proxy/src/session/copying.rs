@@ -10,7 +10,7 @@ use crate::{
     types::{self, Field},
 };
 use troth_model::{SignedTransaction, Statement, wire};
-use troth_sql::Command;
+use troth_sql::{Command, Writes};
 
 impl Session<'_> {
     pub(super) fn prepare_copy(&self, text: &str, CopyStatement { source, options }: CopyStatement) -> Checked<Body> {
@@ -65,16 +65,18 @@ impl Session<'_> {
                 }
                 command => command,
             }?;
-            let Command::Write(mut statements) = command else { unreachable!("an INSERT is a write") };
+            let Command::Write(Writes { mut statements, planned_at }) = command else {
+                unreachable!("an INSERT is a write")
+            };
             let Some(Statement::Insert { table, rows }) = statements.pop() else { unreachable!("it is an INSERT") };
             bytes += wire::encode(&rows[0]).len();
-            target = target.or_else(|| Some((table, catalogue.altered_at())));
+            target = target.or(Some((table, planned_at)));
             all_rows.extend(rows);
             if bytes > SignedTransaction::BYTES_MAX { Err(transaction::too_large()) } else { Ok(()) }
         })?;
         let tag = format!("COPY {}", all_rows.len());
         if let Some((table, planned_at)) = target {
-            self.write(vec![Statement::Insert { table, rows: all_rows }], planned_at, is_last)?;
+            self.write(Writes { statements: vec![Statement::Insert { table, rows: all_rows }], planned_at }, is_last)?;
             self.show_warrant();
         }
         Ok(Progress::Done(tag))

@@ -56,7 +56,7 @@ impl Session<'_> {
         let is_repeatable = self.settings.is_repeatable();
         let mut transaction = self.end();
         let Command::PlannedWrite(reading) = plan.for_effect() else {
-            transaction.note_plan(plan.altered_at());
+            transaction.note_plan(plan.planned_at);
             return Ok((Some(transaction.commit_with(&mut self.ledger, vec![plan.statement.clone()])?), 0));
         };
         // What the client has been shown cannot be read again.

@@ -69,7 +69,7 @@ impl Binder<'_> {
                 Governance::RevokeVote(Vote::Consent { old: self.key(old)?, new: self.key(new)? })
             }
         };
-        Ok(Command::Write(vec![Statement::Govern(statement)]))
+        Ok(Command::Write(vec![Statement::Govern(statement)].into()))
     }
 
     /// Every parameter of these statements is text.
@@ -84,7 +84,7 @@ impl Binder<'_> {
         for expr in [first].into_iter().chain(others) {
             self.constant(expr, &Kind::TEXT)?;
         }
-        Ok(Command::Write(Vec::new()))
+        Ok(Command::Write(Vec::new().into()))
     }
 
     fn proposal_id(&mut self, expr: &Expr) -> Checked<Hash> {

@@ -141,6 +141,6 @@ impl Binder<'_> {
                 self.constant(text, &Kind::TEXT)?;
             }
         }
-        Ok(Command::Write(Vec::new()))
+        Ok(Command::Write(Vec::new().into()))
     }
 }

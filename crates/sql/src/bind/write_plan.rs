@@ -57,7 +57,7 @@ impl<'a> Binder<'a> {
             _ => unreachable!("no other statement writes rows"),
         };
         if returning.is_empty() {
-            return Ok(Command::Write(vec![statement]));
+            return Ok(Command::Write(vec![statement].into()));
         }
         let (table_id, table) = find_stored_table(catalogue, &target.table)?;
         if catalogue.cascades_of(&statement).contains(&table_id) {
@@ -78,7 +78,7 @@ impl<'a> Binder<'a> {
         catalogue: &'a Catalogue,
     ) -> Checked<Command> {
         if insert.on_conflict.is_none() && insert.returning.is_empty() && source.is_none() {
-            return Ok(Command::Write(vec![statement]));
+            return Ok(Command::Write(vec![statement].into()));
         }
         let (table_id, table) = find_stored_table(catalogue, &insert.table)?;
         let called = insert.alias.as_ref().unwrap_or(&insert.table);

@@ -1,7 +1,7 @@
 //! Tables and columns are dropped, renamed and changed by proposal, and no stored row is rewritten.
 
 use crate::{jobs::ROWS, schema::schema_change, *};
-use troth_client::{Invalid, PagedQuery, TransactionBody};
+use troth_client::{Invalid, PagedQuery, TransactionBody, TransactionBuilder};
 use troth_model::{
     Alteration, Column, ColumnId, Expression, Renaming, SchemaChange, SchemaEdit, Statement, TableId, Type, Value,
 };
@@ -303,6 +303,38 @@ fn a_write_that_was_planned_before_its_table_was_altered_is_aborted() {
     }
     network.commits("INSERT INTO shops VALUES (9, 'new')");
     assert_eq!(network.rows("SELECT rent, x FROM shops WHERE id = 9"), ["8 1"]);
+}
+
+#[test]
+fn a_write_keeps_its_catalogue_if_the_client_learns_of_another_before_it_signs() {
+    let mut network = Network::of_shops();
+    network.pass("ALTER TABLE sales RENAME price TO amount");
+    let parse = |network: &Network, sql: &str| troth_sql::parse(sql, &[], network.chain.catalogue()).unwrap();
+    let writes = |network: &Network| {
+        ["INSERT INTO shops VALUES (9, 'new')", "INSERT INTO shops VALUES (8, 'old') RETURNING id"]
+            .map(|sql| parse(network, sql).for_effect())
+    };
+    let in_transaction = |network: &Network, commands: Vec<Command>| {
+        let mut builder = TransactionBuilder::default();
+        builder.skip_checks();
+        for command in commands {
+            assert!(builder.run(command, network.chain.catalogue()).unwrap().is_none());
+        }
+        builder.close().unwrap()
+    };
+    let early = writes(&network);
+    network.pass("ALTER TABLE shops ALTER rent SET DEFAULT 6");
+    for command in early {
+        let Command::Write(statements) = command.clone() else { panic!("{command:?}") };
+        assert_eq!(network.sends(statements), "table_altered");
+        assert_eq!(network.sends(in_transaction(&network, vec![command])), "table_altered");
+    }
+
+    // A later alteration of its other table must not abort a transaction that knew of it.
+    network.pass("ALTER TABLE notes RENAME memo TO remark");
+    let fresh = writes(&network).into_iter().chain([parse(&network, "DELETE FROM notes")]);
+    assert_eq!(network.sends(in_transaction(&network, fresh.collect())), COMMITTED);
+    assert_eq!(network.rows("SELECT rent FROM shops WHERE id > 2"), ["6", "6"]);
 }
 
 #[test]

@@ -184,10 +184,10 @@ impl<'a> Member<'a> {
     }
 
     fn parse(&self, sql: &str) -> Vec<Statement> {
-        let Ok(troth_sql::Command::Write(statements)) = troth_sql::parse(sql, &[], &self.catalogue) else {
+        let Ok(troth_sql::Command::Write(writes)) = troth_sql::parse(sql, &[], &self.catalogue) else {
             panic!("{sql}")
         };
-        statements
+        writes.statements
     }
 
     /// Any server may get it, and may refuse it. Some transactions are at either end of the time for which they may live.

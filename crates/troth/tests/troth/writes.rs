@@ -181,10 +181,10 @@ async fn a_transaction_that_comes_too_late_is_proven_to_have_expired() {
 
 pub fn raise_budget(site: &Site) -> Vec<Statement> {
     let sql = "UPDATE funds SET budget = budget + 5 WHERE id = 7";
-    let Ok(Command::Write(statements)) = troth_sql::parse(sql, &[], &site.light_client().catalogue()) else {
+    let Ok(Command::Write(writes)) = troth_sql::parse(sql, &[], &site.light_client().catalogue()) else {
         panic!("{sql}")
     };
-    statements
+    writes.statements
 }
 
 fn committed(outcome: Outcome) -> Receipt {
