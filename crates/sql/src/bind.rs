@@ -99,6 +99,7 @@ fn other_than_query<'a>(
     statement: &'a Statement,
     catalogue: &'a Catalogue,
 ) -> Checked<Command> {
+    let reused_name = binder.reused_name;
     let mut command = match statement {
         Statement::Select(_) | Statement::Explain(_) => unreachable!("a query is bound by the caller"),
         Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => binder.write(statement, catalogue)?,
@@ -127,7 +128,11 @@ fn other_than_query<'a>(
     };
     match &mut command {
         Command::Write(writes) => writes.planned_at = Some(catalogue.altered_at()),
-        Command::PlannedWrite(plan) => Arc::make_mut(plan).planned_at = Some(catalogue.altered_at()),
+        Command::PlannedWrite(plan) => {
+            let plan = Arc::make_mut(plan);
+            plan.planned_at = Some(catalogue.altered_at());
+            plan.source.iter_mut().for_each(|source| source.query.reused_name = reused_name.and_then(RefCell::take));
+        }
         _ => {}
     }
     Ok(command)

@@ -219,6 +219,21 @@ fn the_past_of_a_name_that_has_passed_to_or_from_a_view_is_refused() {
 }
 
 #[test]
+fn an_insert_does_not_copy_the_past_of_a_name_that_has_passed_to_a_view() {
+    let mut network = Network::of_shops();
+    let before = network.height();
+    network.pass("ALTER TABLE sales RENAME TO old; CREATE VIEW sales AS SELECT * FROM old WHERE price > 2");
+    let copy = |height| {
+        let sql = format!("INSERT INTO notes (id, owner) SELECT id, 1 FROM sales AS OF HEIGHT {height}");
+        let (catalogue, mut builder) = (network.chain.catalogue(), TransactionBuilder::default());
+        let reading = builder.run(Sql::new(&sql, &[]).plan(catalogue).command.unwrap(), catalogue);
+        network.chain.complete(&mut reading.unwrap().unwrap()).map(drop)
+    };
+    copy(network.height()).unwrap();
+    assert!(copy(before).is_err_and(|refusal| refusal.to_string().contains("was called")));
+}
+
+#[test]
 fn types_widen_and_defaults_and_nullability_change() {
     let mut network = Network::of_shops();
     network.pass(
