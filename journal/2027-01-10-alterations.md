@@ -63,7 +63,7 @@ Of the 36 calls of Django's ORM that had been listed, 32 work. The rest give an 
 
 **What broke.**
 
-- A vote could change a past answer without a word. It could rename a table and give its name to a view of chosen rows, or replace a view, and `AS OF` then answered by the newcomer. Only tables and columns had been dated. A view now gets `NamedSince` too, and a dropped one keeps the hash of its name. The name of a dropped materialized view is still not remembered.
+- A vote could change a past answer without a word. It could rename a table and give its name to a view of chosen rows, or replace a view, and `AS OF` then answered by the newcomer. Only tables and columns had been dated. A view now gets `NamedSince` too, and a dropped one keeps the hash of its name.
 - After DDL, the proxy answered `ROLLBACK` with its tag and a notice, which most drivers discard, and an error outside `BEGIN` did not mention what stayed. Both are now errors that say so, and neither is of class 40, after which programs would run everything again.
 - `ADD ... NOT NULL` on a table with rows failed and left its column, so the corrected migration failed too. The proxy now looks for a row first. A proposal cannot, since rows may come before it is enacted.
 - The proxy signed a write with the catalogue that it had by then, which another session may have advanced since the write was bound. Validators then took a stale write for a fresh one. It now keeps the height from the binding.
@@ -76,3 +76,12 @@ Every confirmed row was there and no refused one, each in the column and with th
 Indexes, a materialized view, percentiles, an erasure and past answers over filled columns were right on each validator, a new mirror, a restored backup and a clone.
 
 **The seeded draws are whole again.** `SET NULL` had failed because the client refused it for a `NOT NULL` column even if no row matched, and it now leaves that to the rows. Decimal places had failed because the test read 3.0 in JSON as 3.
+
+## What the review left
+
+- **Materialized views.** They lose their names in three ways: by their own `DROP`, with their table, and when their job fails. Each can be queried before that, so the one function that takes a view's name now records it.
+- **`INSERT ... SELECT ... AS OF`** copied the past of a view that had taken another's name. Only a query's plan had been told of the name, and not the query inside a write.
+- **A write carries its catalogue.** The proxy's fix was its own, while the SDKs and the command took the catalogue that the client had when it ran or signed the write. The binder now puts the height into the write.
+  It is the catalogue's last alteration and not the table's, since a transaction names the least height of its writes, and would otherwise always abort if another of its tables had been altered later.
+- **Packing.** The review was wrong that fills need nothing there. An image was taken apart into true values and put together as stored ones, so it failed its round trip and fell back to zstd. No row was lost.
+- **A required column in a proposal** still stays if its constraint fails, which is AL1.
