@@ -413,10 +413,10 @@ class Cancelling(WithPhone):
         transaction = self.waiting.begin()
         await transaction.run("ASSERT NOT EXISTS (SELECT 1 FROM samples WHERE id = 35)")
         commit = asyncio.create_task(transaction.commit(self.key))
-        held = await self.calls.get()
+        for _ in range(5):
+            await asyncio.sleep(0)
         await self.refuses(transaction.run("INSERT INTO samples (id, n) VALUES (35, 5)"), "has ended")
         self.assertFalse(commit.done())
-        self.calls.put_nowait(held)
         relay = asyncio.create_task(self.relay_calls())
         self.addCleanup(relay.cancel)
         await self.refuses(commit, "has ended")
