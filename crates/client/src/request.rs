@@ -103,7 +103,7 @@ pub struct RequestTask<Q> {
     /// See [`Terms::is_last_known`].
     pub(crate) is_last_known: bool,
     /// See [`Terms::dated_from`].
-    dated_from: Timestamp,
+    pub(crate) dated_from: Timestamp,
 }
 
 #[derive(Debug)]

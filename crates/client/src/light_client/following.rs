@@ -4,6 +4,7 @@ use super::{Called, Dated};
 use crate::{Error, LightClientOn, Platform, Question, RequestTask, Warrant, request::buffers::Buffers};
 use futures_util::future::select;
 use std::{future::poll_fn, pin::pin, sync::atomic::AtomicUsize, time::Duration};
+use troth_model::Timestamp;
 
 /// An answer waits for the validators' addresses this long, and so many times as long as it took itself, since the link may be slow.
 const ADDRESS_WAIT: Duration = Duration::from_secs(2);
@@ -19,6 +20,7 @@ impl<D: Platform> LightClientOn<D> {
         buffers: &Buffers,
     ) -> Result<Dated<Q::Answer>, Error> {
         let (began, deadline) = (self.now().steady, task.deadline());
+        let dated_from = task.dated_from;
         let answer = async {
             loop {
                 let (accepted, then) = self.exchange(&mut task, called, heard, buffers).await?;
@@ -28,7 +30,7 @@ impl<D: Platform> LightClientOn<D> {
                 task.begin_again(&self.client(), self.now());
             }
         };
-        let (mut answer, mut reading) = (pin!(answer), Some(Box::pin(self.read_addresses(deadline))));
+        let (mut answer, mut reading) = (pin!(answer), Some(Box::pin(self.read_addresses(deadline, dated_from))));
         let (accepted, then) = poll_fn(|context| {
             let polled = answer.as_mut().poll(context);
             reading.take_if(|reading| reading.as_mut().poll(context).is_ready());
@@ -36,8 +38,8 @@ impl<D: Platform> LightClientOn<D> {
         })
         .await?;
         // There may be no next request before the server that has just answered has moved too.
-        let reading =
-            reading.or_else(|| self.client().has_heard_of_move().then(|| Box::pin(self.read_addresses(deadline))));
+        let reading = reading
+            .or_else(|| self.client().has_heard_of_move().then(|| Box::pin(self.read_addresses(deadline, dated_from))));
         if let Some(reading) = reading {
             let wait = ADDRESS_WAIT + ADDRESS_WAIT_IN_ANSWERS * then.steady.saturating_sub(began);
             select(reading, pin!(self.platform.sleep_until(then.steady + wait))).await;
@@ -46,11 +48,13 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     /// It returns at once unless the validators' addresses may have changed.
-    async fn read_addresses(&self, deadline: Duration) -> Option<()> {
+    /// Its header can become the floor, so it must be `dated_from` the same time as that of the request beside it.
+    async fn read_addresses(&self, deadline: Duration, dated_from: Timestamp) -> Option<()> {
         let (now, epoch) = (self.now(), self.client().signature_cache.trust().epoch());
         let query = self.client().address_query(now.steady)?;
         let timeout = deadline.saturating_sub(now.steady);
         let mut task = RequestTask::within(timeout, query, &self.client(), now);
+        task.dated_from = dated_from;
         let (called, heard) = (&mut Called { light_client: self, servers: Vec::new() }, &AtomicUsize::new(0));
         let (found, _) = self.exchange(&mut task, called, heard, &Buffers::default()).await.ok()?;
         self.at_home(deadline, |client| client.learn_addresses(&found.value, epoch)).await.ok()

@@ -223,6 +223,26 @@ fn a_new_client_takes_no_state_of_a_history_that_was_given_up() {
     }
 }
 
+/// Under rules 3 a later date that only f servers show may be a liar's, so the client does not wait for them.
+#[test]
+#[should_panic(expected = "LK2:")]
+fn a_slow_server_of_the_second_history_keeps_a_new_client_from_the_first() {
+    let calls = Cell::new(0);
+    let phone = phone(Limits::default(), move |stage, call| {
+        let second = Script { block_ms: 1, time: START.after(60 * SECOND), ..Script::at(5) };
+        match call.server {
+            0 => waiting(stage, call, Script::at(20)),
+            1 => {
+                calls.set(calls.get() + u32::from(call.target.contains(Call::LAST_KNOWN)));
+                (if calls.get() > 1 { 8 * SECOND } else { SECOND / 10 }, waiting(stage, call, second).1)
+            }
+            _ => failing(Fault::refusal(503, "it is catching up")),
+        }
+    });
+    let found = finish(&phone, phone.last_known()).unwrap();
+    assert_eq!(found.header().header().height, Height(5), "LK2: it has taken the history that was given up");
+}
+
 /// The certificate may hold the liar's own signature, which it has shown to no peer.
 #[test]
 #[should_panic(expected = "LK1:")]
