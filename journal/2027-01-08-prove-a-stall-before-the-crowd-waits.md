@@ -16,7 +16,7 @@ Only 909 queries got the proof, and 39,384 timed out. The calls of each second s
 
 ## What each change gained
 
-Each row is one run on a crowded machine, by [the same method](../docs/performance.md#faults-on-narrow-links) as [the earlier runs](2027-01-08-measurements-up-to-the-first-release.md#the-collapse-since-its-fixes). No compared answer was wrong.
+Each row is one run on a crowded machine, by [the same method](2027-01-10-the-figures-of-earlier-builds.md#faults-on-narrow-links) as [the earlier runs](2027-01-08-measurements-up-to-the-first-release.md#the-collapse-since-its-fixes). No compared answer was wrong.
 
 | Build | Result of the pause of 20 s |
 |---|---|

@@ -10,7 +10,7 @@ summary: Clients that a full link ignores all retry one server at a time; pacing
 Overload outlasted its cause in two ways. On narrow links, nothing was answered after a stall of 10 s or after three times the load. Under a quota of CPU, answers fell to a fraction of the capacity.
 
 All figures in the tables of options are single runs of optimised builds without LTO, on a machine with a load of 150 to 700 on 32 cores. No compared answer was wrong.
-In a collapse the load generator was up to 7 s late, and mostly 0.3 to 2 s. [Performance](../docs/performance.md#faults-on-narrow-links) has the method, and the runs of the final build. The commits whose subjects begin with "Try" hold each design.
+In a collapse the load generator was up to 7 s late, and mostly 0.3 to 2 s. [Performance](2027-01-10-the-figures-of-earlier-builds.md#faults-on-narrow-links) has the method, and the runs of the final build. The commits whose subjects begin with "Try" hold each design.
 
 ## Where the packets go
 

@@ -6,7 +6,7 @@ summary: The servers take about two thirds of the first release's CPU; one run i
 # The figures after the second release
 
 `f40185e2` ran three times in turn with the first release, `ca92e14`, on an AMD EPYC virtual machine of 32 cores. Both were release builds without debug information, and each supplied its own load generator.
-[Performance](../docs/performance.md#on-one-machine) has the commands. **The three goals of half the CPU were missed, and one run collapsed.** Two of the four ratios to PostgreSQL were met, within the noise.
+[Performance](2027-01-10-the-figures-of-earlier-builds.md#on-one-machine) has the commands. **The three goals of half the CPU were missed, and one run collapsed.** Two of the four ratios to PostgreSQL were met, within the noise.
 
 ## Every run
 
@@ -33,7 +33,7 @@ Each of those was followed by the two runs below, in which no request failed.
 | `f40185e2` | 112 | 3,166 | 402 | 0 | 198 | 32 | 0 |
 
 A row's cost is from `troth bench --servers 4 --tls --ids random --rows 4000000 --queries-per-s 0 --rows-per-s 5000 --seconds 8`. Each build's capped network was founded once, so its three runs repeat one seed.
-[`troth compare`](../docs/performance.md#beside-postgresql-and-grovedb) ran once, at the end, with 2 s withheld.
+[`troth compare`](2027-01-10-the-figures-of-earlier-builds.md#beside-postgresql-and-grovedb) ran once, at the end, with 2 s withheld.
 
 ## What weakens these figures
 

@@ -6,7 +6,7 @@ summary: The servers take 70 to 74% of the first release's CPU, where the goal w
 # The figures of the second release
 
 `9a11b0b9` ran three times in turn with `ca92e14` and with baseline 1 (`cd21e62`), on an AMD EPYC virtual machine of 32 cores. All were release builds without debug information, and each supplied its own load generator.
-[Performance](../docs/performance.md#on-one-machine) has the results. **The three goals of half the CPU, a mirror's scaling and the four ratios to PostgreSQL were all missed.**
+[Performance](2027-01-10-the-figures-of-earlier-builds.md#on-one-machine) has the results. **The three goals of half the CPU, a mirror's scaling and the four ratios to PostgreSQL were all missed.**
 
 ## What weakens these figures
 

@@ -17,7 +17,7 @@ Founding a network of 45M rows takes 13 GB of disk, so three small machines do t
 ## The answer
 
 **A release build of f40185e2 passed both of its runs, and the surge ended by itself.** Averaged over a phase, the busiest validator had at least 1.2 of its 4 cores to spare.
-[Performance](../docs/performance.md#twelve-machines-in-three-sites) has the figures. Every proof was verified, and every load machine that took part counts.
+[Performance](2027-01-10-the-figures-of-earlier-builds.md#twelve-machines-in-three-sites) has the figures. Every proof was verified, and every load machine that took part counts.
 
 - The load machines that were slowest at hashing were left out beforehand: one of 26 for the first run, and two of 37 for the second. No server was replaced. No request began over 124 ms late.
 - Troth 0.2.0 founded the networks. The new build made the same first states, in 90 to 124 s.

@@ -28,17 +28,17 @@ The known issues list these bugs. This is what had been measured for them, on th
 
 | Limit | What to do | Tests |
 |---|---|---|
-| Full links recover slowly, because each unanswered query tries every server. [In our runs](../docs/performance.md#faults-on-narrow-links) queries and writes went on failing for a minute or more after a load that the links could not carry. [The rota](../docs/overload.md#a-full-link) that ends this needs native clients whose clocks agree to about a second, so a crowd of browsers may keep the links full for as long as it lasts. | [Leave spare capacity](../docs/deploying.md#planning-for-overload), and reduce the load to end a collapse. | `a_query_that_no_server_answers_takes_no_more_packets` |
+| Full links recover slowly, because each unanswered query tries every server. [In our runs](2027-01-10-the-figures-of-earlier-builds.md#faults-on-narrow-links) queries and writes went on failing for a minute or more after a load that the links could not carry. [The rota](../docs/overload.md#a-full-link) that ends this needs native clients whose clocks agree to about a second, so a crowd of browsers may keep the links full for as long as it lasts. | [Leave spare capacity](../docs/deploying.md#planning-for-overload), and reduce the load to end a collapse. | `a_query_that_no_server_answers_takes_no_more_packets` |
 | A client asks the last of twelve servers after about 17 s, if the others are silent or refuse its connections. In a model at 60% of capacity, waits take longer than the target of 10 s to become normal after an overload or an outage of all servers, because a refused query goes on calling until its timeout. | Raise `--timeout`, or ask again. | `the_crowd_that_an_outage_leaves`, `an_overload_is_no_worse_for_hedging`, `with_a_time_reading_in_each_query_the_recovery`, `unfinished_replies_do_not_add_up` |
 | A new client cannot tell a late reply from a silent server. If all replies take over 300 ms and no server refuses, its first query makes three calls, which can fill a narrow link. The native client avoids that by timing its handshakes, but a browser cannot. Three slow servers cost 1.26 calls for each query, and a query that no server answers makes 14 to 16. | Raise `Limits::patience` on a slow link. | `replies_that_take_a_second`, `hedges_are_earned_by_answers`, `three_slow_servers_cost_as_few_calls` |
 | A validator can fall behind if it cannot execute `limits.work_per_s`, or a surge of writes beyond that. Its clients are still answered, but if a crash makes it part of the quorum, writes wait until it has caught up. | Lower the setting on all validators to what the slowest one executes, and size them all for surges. | `a_crash_does_not_stop_writes_beside_a_machine_below` |
 | If more than f disks turn slow at once, views fail until their timeouts have grown. With syncs of 500 ms on four of twelve validators, requests took up to 15 s. With syncs of 1 s a few reads timed out, and on slower disks writes do too. | Repeat a read, and settle a write with `troth outcome`. Nothing is lost. | `writes_finish_in_time_when_four_disks` |
 | On slow links, a member and a Byzantine validator together can slow the chain, by giving each leader transactions that its voters must fetch. Several members can do the same, and so can one that searches for transaction ids with a common prefix. In a simulation the chain ran at a quarter of its pace for the first 10 s. | Give validators fast uplinks. | `a_member_and_a_faulty_server_together` |
 
-- If the usual load takes all of the validators' processor time, [an overload outlasts its cause](../docs/performance.md#twice-the-peak), by up to 23 s in our runs. At 80% of the capacity, [a surge of writes](2027-01-09-four-surges.md) was not over after 30 s.
-- A new client in Chromium [misses the target of 600 ms](../docs/performance.md#new-clients-and-connections) among three silent or lying servers.
+- If the usual load takes all of the validators' processor time, [an overload outlasts its cause](2027-01-10-the-figures-of-earlier-builds.md#twice-the-peak), by up to 23 s in our runs. At 80% of the capacity, [a surge of writes](2027-01-09-four-surges.md) was not over after 30 s.
+- A new client in Chromium [misses the target of 600 ms](2027-01-10-the-figures-of-earlier-builds.md#new-clients-and-connections) among three silent or lying servers.
 - Where the links are the bottleneck, a flood slows the chain. In a model, offering three times the capacity leaves a throughput of 43% of it, and our target is 80%.
-- With 65 bytes of memory for each row, [the peak](../docs/performance.md#twelve-machines-in-three-sites) has been run for only ten minutes, on 45M rows without their history. The indexes fill their share of that memory after about seven minutes, and writes to the disk then double.
+- With 65 bytes of memory for each row, [the peak](2027-01-10-the-figures-of-earlier-builds.md#twelve-machines-in-three-sites) has been run for only ten minutes, on 45M rows without their history. The indexes fill their share of that memory after about seven minutes, and writes to the disk then double.
 - A faulty server can still end a query with [a true proof of a stall](../docs/overload.md#a-stalled-chain) for 5 s after the quorum is back, if over f honest validators have a crowd. The same holds until the chain moves if they reach their quorum only through relays. Ask again.
 - Just after a spell of slow disks or links, a view can still cost one grown timeout, which is about twice what a view took during that spell. That happens if a leader stays connected but does not propose, or if an outage of under 10 s loses votes. In a simulation with round trips of 8 s, a write took up to 21 s after such an outage, and our target is 10 s.
 - A slow disk sets the chain's pace once the quorum needs it. With syncs of 500 ms on one of twelve validators and three others down, a header came about every 2.3 s, and up to 9.3 s apart. Requests took up to 10.2 s.

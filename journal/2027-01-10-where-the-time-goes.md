@@ -1,6 +1,6 @@
 ---
 area: runs
-summary: With real visitors, history and views the peak misses its waits on separate machines, and three faults collapse it by filling the links with connections
+summary: With real visitors, history and views the peak misses its waits on separate machines, and in both runs three faults collapse it by filling the links
 ---
 # Where the time goes
 
@@ -80,3 +80,29 @@ The runs now use the columns of packed images. For 45M rows with history they to
 
 Clients have since been changed so that [a crowd makes fewer calls](2027-01-10-a-crowd-that-feeds-itself.md), but that was measured in a model whose servers never slow down.
 Does it end the collapse on the same ledger and the same kind of machines?
+
+**It does not.** The build also had the faster decoder, memos, hints by datagram and a rota for late retries. The hosts were worse: they withheld about 2.5 cores from five of the twelve servers, and two of those lagged before any fault.
+So the two runs do not show what the changes gain. The load came from 25 machines. I fetched their records too early, and ten were incomplete, so **no answer of this run was compared with a plain database.**
+The rates and failures below are from the logs of all 25, and the rest is from the 15 whole records.
+
+| | Healthy | Three faulty | Those back |
+|---|--:|--:|--:|
+| Queries a second, of 50,000 | 49,400 | **13,100** | **7,100** |
+| Typical wait, ms | 156 | 2,640 | 13,058 |
+| Slowest 1%: open; connecting | **720; 10,478** | never | never |
+| Failed requests | **about 38,000** | **about 720,000** | **about 725,000** |
+| Calls for a query, against the first run's | 1.38, against 1.23 | 6.2, against 11.5 | 10.5, against 18.9 |
+| Calls for a write, against the first run's | 2.6, against 2.0 | **7.8, against 2.2** | 5.3, against 1.0 |
+| Cores of the median server | 3.51 | 1.78 | |
+| Its connections accepted a second | 1,903 | 738 | |
+
+The first run's writes mostly found no socket once it had collapsed, and made about six calls each before that.
+
+## What stands in the way
+
+1. **Nine of these servers cannot carry the peak.** Twelve took 3.2 and 3.5 cores each, and their tunnels took 50 to 90% of the one core that they can use. So three faults are an overload here, whatever the clients do.
+   A query costs these hosts about 420 µs, and [its profile is flat](2027-01-10-where-a-querys-time-goes.md).
+2. **An overload answers a quarter of the load, where it should answer the capacity.** Refused and unanswered queries still make 6 to 10 calls, each with a new connection, and that fills the links. Fewer calls at the start did not change the end.
+   A run at 30,000 queries a second would tell whether three faults alone start it.
+3. **Copies of held writes have become an amplifier.** A write is copied after 0.7 s, but here a typical one takes 0.75 s or more. With no queries at all, 36% of the writes hedged, against 0.4% in the first run.
+   That delay should follow the receipts' real pace.
