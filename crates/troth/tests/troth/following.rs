@@ -205,6 +205,9 @@ fn a_network_of_rules_1_admits_a_newcomer_and_serves_a_state_sync_after_its_upgr
     let (mut site, expected) = golden::unpack("v1/folders/stopped.tar.xz");
     golden::start_validators(&mut site, &expected);
     until("the network has upgraded", || site.sql("SELECT * FROM troth_epochs").code == 0);
+    // All four were vouched for, and each counts among the f at a change of validators until the chain has noted that (G4).
+    let noted = "SELECT count(takeover) FROM troth_servers WHERE is_validator";
+    until("the chain has noted the takeovers", || site.rows(noted) == json!([[4]]));
     let rows = site.rows("SELECT * FROM funds");
     site.kill([3]);
     fs::remove_dir_all(site.path("net/server-3/data")).unwrap();
