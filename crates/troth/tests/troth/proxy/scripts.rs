@@ -138,15 +138,24 @@ fn a_write_that_is_cut_off_at_any_letter() {
     }
 }
 
-/// Troth refuses an alias that has run into the BEGIN, where PostgreSQL answers the query. So only the rows are compared.
 #[test]
 fn a_query_that_is_cut_off_at_any_letter_before_a_transaction() {
+    compare_cut_queries_before_a_transaction("");
+}
+
+#[test]
+fn a_query_that_is_cut_off_at_any_letter_on_the_line_before_a_transaction() {
+    compare_cut_queries_before_a_transaction("\r\n");
+}
+
+/// Troth refuses an alias that has run into the BEGIN, where PostgreSQL answers the query. So only the rows are compared.
+fn compare_cut_queries_before_a_transaction(gap: &str) {
     let pair = Pair::start();
     for queries in [
         "SELECT f.id FROM funds AS f WHERE name = 'Zoë' ORDER BY id; /* a */ SELECT * FROM funds LIMIT 1;\n",
         "SELECT 1 AS a, $$b$$ FROM pg_class c LIMIT 1;",
     ] {
-        for (cut, gap) in prefixes(queries).flat_map(|cut| [(cut, ""), (cut, "\r\n")]) {
+        for cut in prefixes(queries) {
             let script = format!("{cut}{gap}BEGIN;\nDELETE FROM funds WHERE id = 7;\nROLLBACK;\n");
             let [troth, postgres] = pair.endings(FILE, &script);
             assert_eq!((troth.exit_code, troth.rows), (postgres.exit_code, postgres.rows), "{script:?}");
