@@ -15,7 +15,7 @@ import upgrades
 import wire
 import workload
 from cluster import MIRRORS, PORT, SERVERS, Machine, address, sh
-from common import Halted, now, read_records
+from common import FIRST_RELEASE, Halted, now, read_records
 from scenarios import EVERYONE, LIGHT, scenario
 
 if TYPE_CHECKING:
@@ -321,5 +321,5 @@ def approvals(run: "Run") -> None:
 
 
 scenario("features")(evolution)
-scenario("features", released=True, default_schema=True)(byzantine_evolution)
+scenario("features", released=FIRST_RELEASE, default_schema=True)(byzantine_evolution)
 scenario("features", **LIGHT | {"writers": 0, "rows_per_s": 0})(approvals)  # any member may be the one that is dropped

@@ -4,6 +4,7 @@ import itertools
 import math
 import re
 from collections import defaultdict
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from common import SETTLED, digest
@@ -21,6 +22,7 @@ AT_ONCE_S = 3  # a validator waits a second for stamps, and a client may first c
 NORMAL_WAIT_S = 0.5
 NEW_CLIENT_S = 0.6
 SURVEY_S = 2
+MAX_AGE_S = 10
 
 
 def percentile(values: list[float], share: float) -> float:
@@ -44,6 +46,7 @@ def features(found: "Findings", of: Lines, order: list[Line], headers: list["Hea
     backups(found, of, chain)
     scopes(found, order)
     phases(found, of)
+    last_known(found, of, chain)
 
 
 def approvals(found: "Findings", of: Lines) -> None:
@@ -91,10 +94,10 @@ def boundaries(found: "Findings", of: Lines, headers: list["Header"]) -> None:
 
 def upgrade(found: "Findings", of: Lines, headers: list["Header"]) -> None:
     for upgraded in of["upgraded"]:
-        found.hold(68, "the network comes to rules 2 by itself", upgraded["epochs"] == [[0, 1], [1, 2]] and headers and headers[-1].epoch == 1, upgraded)
+        found.hold(upgraded["p"], "the network comes to the newer rules", upgraded["epochs"] == upgraded["due"] and headers and headers[-1].epoch == 1, upgraded)
         for r in of["q"] + of["w"]:
             if r["g"] == "outdated" and r["t0"] > upgraded["t"]:
-                found.hold(69, "a client of 0.1.0 gets no answer and no receipt after the upgrade", r["st"] not in ("verified", *SETTLED), r)
+                found.hold(69, "a client that lacks those rules gets no answer and no receipt", r["st"] not in ("verified", *SETTLED), r)
                 if r["k"] == "q":
                     found.hold(69, "its error speaks of versions", "version" in r.get("why", ""), r)
 
@@ -110,6 +113,77 @@ def backups(found: "Findings", of: Lines, chain: dict[int, str]) -> None:
         else:
             is_whole = check["code"] == 0 and chain.get(check["h"]) == check["hd"] and check["h"] >= check["at_least"]
             found.hold(73, "a backup is whole, also after an update was interrupted", is_whole, check)
+
+
+def last_known(found: "Findings", of: Lines, chain: dict[int, str]) -> None:
+    floors: dict[str, int] = defaultdict(int)
+    for q in sorted(of["dated"], key=lambda q: q["t0"]):
+        found.hold(11, "a call ends by its timeout, and does not kill its client", q["st"] not in ("hung", "died") and q["t1"] - q["t0"] < q["limit"] + 5, q)
+        for halt in of["halt"]:
+            if q["reaches_all"] and halt["t0"] < q["t0"] < halt["t1"]:
+                found.hold(88, "in a halt, a client gets a state as late as every running validator's", q.get("as_of", -1) >= halt["h"], halt, q)
+        if "d" in q:
+            found.hold(88, "a reader of the last known state never goes back", q["as_of"] >= floors[q["c"]], floors[q["c"]], q)
+            found.hold(88, "its header is the chain's", chain.get(q["h"]) == q["hd"], q)
+            floors[q["c"]] = max(floors[q["c"]], q["h"])
+            of["old rows"].append(q | {"p": 88, "rule": f"a {q['st']} answer to it equals SQLite's at its height"})
+    found.notes["answers from the last known state"] = sum(q["st"] == "last-known" for q in of["dated"])
+    for halt in of["halt"]:
+        found.hold(88, "some answer in each halt is a last known one", any(q["st"] == "last-known" and halt["t0"] < q["t1"] < halt["t1"] for q in of["dated"]), halt)
+    for q in of["q"]:
+        if q["st"] == "last-known":
+            found.hold(88, "no client gets the last known state unasked", False, q)
+
+
+def payees(found: "Findings", of: Lines, receipts: dict[str, Line], is_excused: Callable[[Line, list[Line]], bool]) -> None:
+    """The receipts say when each row was added and each name erased, and so what every answer about `payees` must hold."""
+    altered = min((line["h"] for line in of["altered"]), default=math.inf)
+    done: Lines = {"payee": [], "erasure": []}
+    for w in of["payee"] + of["erasure"]:
+        receipt = receipts.get(w["id"], {})
+        if w["st"] in SETTLED:
+            found.hold(24, "a write to `payees` keeps its receipt", all(receipt.get(key) == w[key] for key in ("st", "h", "pos")), w)
+        if w["st"] in SETTLED and w["k"] == "erasure":
+            due = None if w["is_entitled"] else "not_owner"
+            found.hold(93, "an erasure commits exactly if its member owns the row", w.get("code") in (due, "erasure_window_closed"), w)
+        elif w["st"] in SETTLED:
+            is_across = any(w["t0"] < line["t1"] + MAX_AGE_S and w["t1"] > line["t0"] for line in of["altered"])
+            may_lack_id = not w["is_alone"] and (is_across or is_excused(w, of["fault"]))  # its reservation may have failed
+            found.hold(85, "an insert fails only beside an alteration or a halt", w.get("code") in [None, *["table_altered"] * is_across, *["conflict"] * may_lack_id], w)
+        if receipt.get("st") == "committed":
+            done[w["k"]].append(w | {"h": receipt["h"]})
+    erasures: Lines = defaultdict(list)
+    for erasure in done["erasure"]:
+        erasures[erasure["name"]] += [erasure] * erasure["is_entitled"]
+    generated = {w["row"]["name"]: w["generated"] for w in done["payee"] if "generated" in w}
+    for q in of["payees"]:
+        if q["st"] != "verified":
+            is_due = q["g"] == "final" or not is_excused(q | {"srv": None}, [fault | {"bearable": False} for fault in of["fault"]])
+            found.hold(10, "with no fault, a query about `payees` finishes", not is_due, q)
+            continue
+        rows = {(row["charity"], row["tag"]): row for row in q["rows"]}
+        found.hold(93, "no row comes twice", len(rows) == len(q["rows"]), q)
+        headers = [q["proven_from"], q["h"]] if q["is_past"] else [q["as_of"]]
+        schemas = [{"remark": "none", "region": 3} if height >= altered else {"note": "none", "spare": 7} for height in headers]
+        for w in done["payee"]:
+            true = w["row"]
+            is_in_range = "tags" not in q or true["charity"] == q["charity"] and q["tags"][0] <= true["tag"] <= q["tags"][1]
+            if w["h"] > q["as_of"] or not is_in_range or q.get("name", true["name"]) != true["name"]:
+                continue
+            row = dict(rows.pop((true["charity"], true["tag"]), {}))
+            is_erased = any(erasure["h"] <= q["proven_from"] for erasure in erasures[true["name"]])
+            may_be_erased = any(erasure["t0"] < q["t1"] for erasure in erasures[true["name"]])
+            names = [true["name"]] * (not is_erased) + [""] * may_be_erased
+            shown = row.get("name", "" if "name" in q else None)  # a search does not find an erased name
+            found.hold(93, f"a name that is {'' if is_erased else 'not '}erased reads so, at any height", shown in names, w, q | {"rows": row})
+            if row:
+                values = [row.pop("id"), row.pop("token")]
+                found.hold(85, "generated values are the same for the writer and on every machine", generated.setdefault(true["name"], values) == values, w, values)
+                found.hold(94, "a row has the columns of its header's schema, and its own values", row in [true | others | {"name": shown} for others in schemas], row, q | {"rows": None})
+        found.hold(93, "an answer has no other row", not rows, q)
+    for place in range(2 * bool(generated)):
+        found.hold(85, "no two rows share a generated value", len({values[place] for values in generated.values()}) == len(generated))
+    found.notes.update({"answers about payees": sum(q["st"] == "verified" for q in of["payees"]), "payees": len(done["payee"]), "erasures": len(done["erasure"])})
 
 
 def scopes(found: "Findings", order: list[Line]) -> None:

@@ -2,7 +2,7 @@
 
 from typing import TYPE_CHECKING
 
-from scenarios import ALL, scenario
+from scenarios import ALL, GROUPS, scenario
 
 if TYPE_CHECKING:
     from run import Run
@@ -19,6 +19,9 @@ def add_twins() -> None:
     """Call it once all other scenarios are known."""
     for name in WITH_POWER_CUTS:
         add_twin(name)
+    plain = [name for group, names in GROUPS.items() if group != "reboots" for name in names]
+    GROUPS["all"] = plain + GROUPS["reboots"]
+    GROUPS["each"] = [f"{name}-reboots" if name in WITH_POWER_CUTS else name for name in plain]
 
 
 def add_twin(name: str) -> None:

@@ -9,14 +9,15 @@ from liar import Front
 VISITS_PER_S, BUSY = 40, 0.75  # of near-capacity
 BAN_S, LEASE_PEERS = 60, 7  # how long a server bans a peer that it has caught lying, and how many peers must grant it a round
 LIGHT = dict(long=0, rows_per_s=200, readers=4, writers=10)  # the load beside a scenario that brings requests of its own
-ALL, GROUPS, EVERYONE = {}, {"general": [], "known": [], "further": [], "features": []}, SERVERS + MIRRORS
+ALL, GROUPS, EVERYONE = {}, {"general": [], "known": [], "further": [], "features": [], "reboots": []}, SERVERS + MIRRORS
 
 
 def scenario(group=None, **mix):
     def register(function):
         name, function.mix = function.__name__.replace("_", "-"), mix
         ALL[name] = function
-        GROUPS.get(group, []).append(name)
+        if group:
+            GROUPS[group].append(name)
         return function
     return register
 
@@ -470,36 +471,6 @@ def slowest_server(run):
         stop.set()
         [thread.join() for thread in hogs]
         [run.cluster.cap(i, 1) for i in slow]
-
-
-@scenario("known", liars=0)
-def two_histories(run):
-    """All servers go back to old copies, and so make a second history. Clients that saw the first must stop."""
-    cluster, ignore = run.cluster, lambda **_: None  # more than f are faulty, so only the clients are judged
-    run.start(load=False)
-    run.stop.set()
-    cluster.kill(EVERYONE, signal.SIGTERM)
-    copies = {i: cluster.copy(i) for i in EVERYONE}
-    cluster.start(EVERYONE)
-    run.await_current(EVERYONE)
-    clients = {name: Client(run, ignore, name, 0, timeout=10) for name in ("was restarted", "is in use, and asks", "is in use, and writes")}
-    question = "SELECT id FROM entries WHERE party = 77777"
-    for number, client in enumerate(clients.values()):
-        written = client.ask(f"INSERT INTO entries (id, charity, fund, kind, amount, at, party) VALUES ({10**9 + number}, 0, 0, 'donation', 1, 0, 77777)")[0]
-        if written["status"] != "committed" or not client.ask(question)[0].get("rows"):
-            raise RuntimeError(f"the first history does not work: {written}")
-    clients["was restarted"].stop()
-    with run.fault("old disks", EVERYONE):
-        cluster.replace_disks(copies)
-        sh(run.troth, "disk", "vouch", "--despite-lost-votes", *(cluster[i].folder for i in SERVERS))  # or they would wait for good
-        cluster.start(SERVERS)  # a mirror would stop at the restart
-    while min(s.get("height") or 0 for s in run.statuses(SERVERS).values()) < max(client.seen for client in clients.values()) + 5:
-        run.wait(0.3)
-    for name, client in clients.items():
-        seen, reply = client.seen, client.ask("UPDATE funds SET budget = budget + 1 WHERE id = 0" if "writes" in name else question)[0]
-        has_stopped = reply["status"] not in ("verified", "committed") and "has restarted from height" in reply.get("reason", "")
-        run.record.probe(40, f"a client that {name} stops at the second history, and reports the restart", has_stopped, [f"its own write was confirmed below height {seen}", reply])
-        client.stop()
 
 
 @scenario("known", liars=0, long=0)

@@ -8,14 +8,34 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from cluster import MIRRORS, SERVERS, sh
-from common import digest, now, threads
+from common import FIRST_RELEASE, digest, now, threads
 from scenarios import EVERYONE, cut_power, scenario
 
 if TYPE_CHECKING:
     from run import Run
 
 SAVED_QUERY = "SELECT * FROM entries WHERE fund = 0 ORDER BY id"
-MIX = {"released": True, "default_schema": True, "readers": 6, "rows_per_s": 500}
+MIX = {"released": FIRST_RELEASE, "default_schema": True, "readers": 6, "rows_per_s": 500}
+
+
+def stay_old(run: "Run", done: threading.Event, writes: bool) -> None:
+    client, first = run.client("outdated", 32, timeout=5, troth=run.released), 10**15
+    while not done.wait(0.5):
+        client.insert(32, first := first + 1, 1) if writes else client.query("SELECT count(*), sum(budget) FROM funds")
+    client.stop()
+
+
+def save_an_answer(run: "Run") -> int:
+    """The earlier release saves it. Returns its height."""
+    options = ["--network", run.out / "network.json", "--format=json", "--home", run.root / "homes/saver"]
+    return int(json.loads(sh(run.released, "sql", *options, "--save", run.root / "saved", "-c", SAVED_QUERY))["as_of"])
+
+
+def verify_saved_answer(run: "Run", height: int, promise: int) -> None:
+    command = [run.troth, "verify", run.root / "saved", "--network", run.out / "network.json", "--format=json"]
+    said = subprocess.run(command, check=False, capture_output=True, text=True)
+    found = said.stderr[-300:] if said.returncode else digest(SAVED_QUERY, json.loads(said.stdout)["rows"])
+    run.record(k="old rows", p=promise, rule="an answer that the earlier release saved still verifies", sql=SAVED_QUERY, as_of=height, d=found)
 
 
 def upgrade_by(run: "Run", what: str, steps: Callable[[], None], late: list[int] | None = None) -> None:
@@ -23,33 +43,24 @@ def upgrade_by(run: "Run", what: str, steps: Callable[[], None], late: list[int]
     cluster, done, late = run.cluster, threading.Event(), late or []
     run.start()
     copies = {i: cluster.copy(i) for i in late[:1]}
-    options = ["--network", run.out / "network.json", "--format=json"]
-
-    def stay_old(writes: bool) -> None:
-        client, first = run.client("outdated", 32, timeout=5, troth=run.released), 10**15
-        while not done.wait(0.5):
-            client.insert(32, first := first + 1, 1) if writes else client.query("SELECT count(*), sum(budget) FROM funds")
-        client.stop()
 
     def story() -> None:
         try:
             run.wait(15)
-            saved = json.loads(sh(run.released, "sql", *options, "--home", run.root / "homes/saver", "--save", run.root / "saved", "-c", SAVED_QUERY))
+            saved_at = save_an_answer(run)
             with run.fault("these stay on 0.1.0 for now", late, restarts=True, promises=(12, 68)):
                 with run.fault(what, EVERYONE, restarts=True, promises=(12, 68), awaited=[i for i in EVERYONE if i not in late]):
                     steps()
                 run.record(k="also", p=68, t=now())
                 cluster.replace_disks(copies)
                 install(run, late, signal.SIGKILL)
-            run.record(k="upgraded", t=now(), epochs=run.rows("SELECT number, rules FROM troth_epochs ORDER BY number"))
-            said = subprocess.run([run.troth, "verify", run.root / "saved", *options], check=False, capture_output=True, text=True)
-            found = said.stderr[-300:] if said.returncode else digest(SAVED_QUERY, json.loads(said.stdout)["rows"])
-            run.record(k="old rows", p=68, rule="an answer that 0.1.0 saved still verifies", sql=SAVED_QUERY, as_of=saved["as_of"], d=found)
+            run.record(k="upgraded", p=68, t=now(), epochs=run.rows("SELECT number, rules FROM troth_epochs ORDER BY number"), due=[[0, 1], [1, 2]])
+            verify_saved_answer(run, saved_at, 68)
             run.wait(8)
         finally:
             done.set()
 
-    threads([(story,), (stay_old, False), (stay_old, True)])
+    threads([(story,), (stay_old, run, done, False), (stay_old, run, done, True)])
     cut_power(run, 12)
 
 
