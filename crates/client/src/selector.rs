@@ -34,6 +34,9 @@ const HINT_LIFE_MAX: Duration = Duration::from_secs(300);
 const SLOWNESS_LIFE_MAX: Duration = Duration::from_secs(60);
 /// For each [`HintSource`]. A publisher has a new hint every second, but its file takes a connection.
 const HINT_FETCH_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
+/// A client that gets hints by datagram fetches no file for this long. If a later datagram is lost, a link is probably full, and
+/// the file is a hundred times as large.
+const DATAGRAMS_PASS_FOR: Duration = Duration::from_secs(600);
 
 /// How to ask a publisher which servers are down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -185,13 +188,13 @@ impl ServerSelector {
         let is_wanted = source == HintSource::Datagram || now >= self.calm_until && self.slow_ms(now) == 0;
         let is_due = is_wanted && now >= self.no_hint_fetch_until[source as usize];
         if is_due {
-            self.put_off_hint_fetch(source, now);
+            self.no_hint_fetch_until[source as usize] = now.saturating_add(HINT_FETCH_INTERVALS[source as usize]);
         }
         is_due
     }
 
-    pub fn put_off_hint_fetch(&mut self, source: HintSource, now: Duration) {
-        self.no_hint_fetch_until[source as usize] = now.saturating_add(HINT_FETCH_INTERVALS[source as usize]);
+    pub fn note_hint_by_datagram(&mut self, now: Duration) {
+        self.no_hint_fetch_until[HintSource::File as usize] = now.saturating_add(DATAGRAMS_PASS_FOR);
     }
 
     /// Whether a publisher has just seen a quorum answer promptly, and this client has seen no overload since. A late reply

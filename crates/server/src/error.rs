@@ -114,6 +114,9 @@ pub enum Error {
     System(io::Error),
     #[error("the first state cannot be built: {0}")]
     Genesis(#[from] StateBuilderError),
+    /// A publisher could not start, or could not confirm the committee.
+    #[error("{0}")]
+    Publisher(String),
     #[error("the server stopped because a part of it failed: {0}")]
     Failed(String),
 }

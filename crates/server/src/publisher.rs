@@ -67,10 +67,10 @@ impl Publisher {
         if let Some(key) = key.as_ref().map(SecretKey::public)
             && network.publishers.iter().all(|publisher| publisher.key != key)
         {
-            return Err(Error::Failed(format!("{} names no publisher with the key {key}", file.display())));
+            return Err(Error::Publisher(format!("{} names no publisher with the key {key}", file.display())));
         }
         let listen =
-            |address| bind(address).map_err(|cause| Error::Failed(format!("cannot listen on {address}: {cause}")));
+            |address| bind(address).map_err(|cause| Error::Publisher(format!("cannot listen on {address}: {cause}")));
         Ok(Self {
             file: file.into(),
             checker: Checker::resuming(&network, is_vouched)?,
@@ -86,7 +86,7 @@ impl Publisher {
         let register =
             |(tcp, udp)| Ok((tokio::net::TcpListener::from_std(tcp)?, tokio::net::UdpSocket::from_std(udp)?));
         let sockets: std::io::Result<_> = self.sockets.take().map(register).transpose();
-        let sockets = sockets.map_err(|cause| Error::Failed(format!("cannot listen: {cause}")))?;
+        let sockets = sockets.map_err(|cause| Error::Publisher(format!("cannot listen: {cause}")))?;
         let hints = self.hints.clone();
         let routes = Router::new().route(Attestation::PUBLISHER_PATH, post(attest));
         let file = self.file.clone();

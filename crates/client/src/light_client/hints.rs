@@ -52,8 +52,9 @@ impl<D: Platform> LightClientOn<D> {
         }
         let Some(checked) = self.platform.fetch_hint(source).await else { return false };
         self.take_hint(&checked);
-        // In an overload the hint has no list, and the file would say no more.
-        self.client().selector.put_off_hint_fetch(HintSource::File, at);
+        if source == HintSource::Datagram {
+            self.client().selector.note_hint_by_datagram(at);
+        }
         true
     }
 }

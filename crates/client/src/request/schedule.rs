@@ -13,7 +13,7 @@
 //!
 //! No hedge cures a slowness that all servers share, and every visitor's budget starts full. So while a publisher reports one,
 //! each call has [that long](ServerSelector::shared_delay) to itself, and no write is copied early. If it reports an overload,
-//! turns are as long as on a full link, and a query's late calls go by the rota.
+//! turns are as long as on a full link, also for a write, and a query's late calls go by the rota.
 //!
 //! An overloaded server refuses at once, so silence means a bad server, and the first f + 1 servers are asked quickly.
 //! If they are all silent, a link is at fault and no call can help. So turns are then long for the first half of the time,
@@ -190,6 +190,8 @@ impl CallSchedule {
         } else if self.calls > 0 && self.is_plain_query() && is_crowded {
             self.is_link_full = true;
             self.is_crowded_out |= selector.is_hinted_overloaded(now);
+            self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
+        } else if self.calls > 0 && self.is_small_write() && selector.is_hinted_overloaded(now) {
             self.owed_at = self.owed_at.max(self.owed_on_full_link_at);
         }
         let alone_until = self.called_at + selector.shared_delay(now);

@@ -1,9 +1,9 @@
 //! What a publisher's hint changes in whom a client calls, and when.
 
 use super::stage::*;
-use crate::{Call, Client, Event, Fault, RequestTask, Step};
+use crate::{Call, Client, Event, Fault, HintSource, RequestTask, Step};
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
-use troth_model::SecretKey;
+use troth_model::{Checked, SecretKey};
 
 const MS: Duration = Duration::from_millis(1);
 const LIFE: Duration = Duration::from_secs(60);
@@ -150,4 +150,28 @@ fn a_held_write_is_copied_early_only_in_a_calm_network_and_for_the_faults_that_t
     let mut client = connected(&stage, Some(&[]));
     calls_of_held_write(&mut client, Duration::ZERO);
     assert_eq!(calls_of_held_write(&mut client, 20_000 * MS), usual, "the search has spent its budget");
+}
+
+/// Blocks are seconds apart in an overload, and no other server could send the receipt sooner.
+#[test]
+fn in_an_overload_a_held_write_has_long_turns_and_still_reaches_every_server_before_it_expires() {
+    let stage = Stage::new();
+    let mut client = connected(&stage, None);
+    client.selector.hint_slowness(Some(Checked::OVERLOADED_MS), LIFE, Duration::ZERO);
+    let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
+    let mut called = Vec::new();
+    let ran = run(&mut client, signed, |_, now| (called.push(now.steady), silent()).1);
+    assert!(called[1] >= 5000 * MS && called[2] >= 7500 * MS, "{called:?}");
+    assert_eq!(BTreeSet::from_iter(&ran.asked[..SERVERS]).len(), SERVERS);
+    assert!(called[SERVERS - 1] + 1000 * MS < client.limits.life(), "{called:?}");
+}
+
+#[test]
+fn a_client_that_has_had_a_datagram_does_not_fetch_the_file_when_a_later_one_is_lost() {
+    let selector = &mut Stage::new().client(SERVERS, 0).selector;
+    assert!(selector.take_turn_to_fetch_hint(HintSource::File, Duration::ZERO));
+    selector.note_hint_by_datagram(LIFE);
+    assert!(selector.take_turn_to_fetch_hint(HintSource::Datagram, 2 * LIFE));
+    assert!(!selector.take_turn_to_fetch_hint(HintSource::File, 2 * LIFE));
+    assert!(selector.take_turn_to_fetch_hint(HintSource::File, 20 * LIFE), "it may have moved to another network");
 }

@@ -66,7 +66,7 @@ impl Checker {
         let start = Lease::beginning_now();
         let (notice, dated, now) = read_notice(&servers).await?;
         if servers.signature_cache().trust().epoch() != trust.epoch() {
-            return Err(Error::Failed("an epoch has ended during the check".into()));
+            return Err(Error::Publisher("an epoch has ended during the check".into()));
         }
         // This comes second. If the committee is still in office now, it was when it proved the notice.
         let committee = trust.committee().hash();
@@ -118,7 +118,7 @@ impl Checker {
         let urls = |servers: &[usize]| Vec::from_iter(servers.iter().map(|&server| &*addresses[server].url)).join(", ");
         let forgeable = Vec::from_iter((0..addresses.len()).filter(|&server| !is_authentic(&addresses[server])));
         let vouching = "If you know that these validators have not been replaced, start this once with --vouch";
-        Err(Error::Failed(if !has_quorum(&unheard) {
+        Err(Error::Publisher(if !has_quorum(&unheard) {
             format!("no quorum has confirmed the validators: there was no such answer from {}", urls(&unheard))
         } else if !unheard.is_empty() {
             format!("no earlier check holds, so every address must answer, and {} did not. {vouching}", urls(&unheard))
@@ -149,7 +149,7 @@ async fn read_notice(servers: &Servers) -> Result<(Notice, Timestamp, Timestamp)
     }
     // The state of an epoch's last header shows no change as pending, and a liar may have withheld the proof of that end.
     if warrant.header.ends_epoch() {
-        return Err(Error::Failed("an epoch has just ended".into()));
+        return Err(Error::Publisher("an epoch has just ended".into()));
     }
     let dated = warrant.header.header().time;
     Ok((notice, dated, dated.after(warrant.age)))
@@ -213,7 +213,7 @@ mod tests {
         let mut ended = replacing(0);
         ended.trust = going_on.trust.clone();
         for (chain, failure) in
-            [(&going_on, None), (&ended, Some(Error::Failed("an epoch has just ended".into()).to_string()))]
+            [(&going_on, None), (&ended, Some(Error::Publisher("an epoch has just ended".into()).to_string()))]
         {
             let servers = Servers::new(&file_of(chain, &[chain; 12]).await).unwrap();
             assert_eq!(read_notice(&servers).await.err().map(|error| error.to_string()), failure);
