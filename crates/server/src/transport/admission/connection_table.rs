@@ -41,8 +41,6 @@ const SHARD_CONNECTIONS_MIN: usize = 2048;
 pub struct ConnectionTable {
     strangers: Allocation,
     by_validator: Vec<Allocation>,
-    /// New connections that wait for their first turn. They are kept apart, so that they evict only each other.
-    waiting: Arc<Pool>,
     pub pending_connections: PendingConnections,
     sockets: Arc<Semaphore>,
     open: AtomicUsize,
@@ -104,15 +102,12 @@ impl ConnectionTable {
         // An evicted connection keeps its socket until its thread has dropped it, so some are left spare.
         let spare = ((sockets / 32).min(SPARE_SOCKETS_MAX) + validators * VALIDATOR_CONNECTIONS).min(sockets / 2);
         let pending_connections = (threads * PENDING_CONNECTIONS_PER_THREAD).min(sockets / 16);
-        // Twice as many wait only if silent connections all speak at once, and those have left their own places free.
         let connections = limits.connections.min(sockets - spare - pending_connections);
         let validator_bytes = VALIDATOR_BYTES_MIN.max(2 * limits.peer_queue_bytes);
         let for_validator = |_| Allocation::new(1, VALIDATOR_CONNECTIONS, usize::MAX, validator_bytes);
         Arc::new(Self {
             strangers: Allocation::new(threads, connections, limits.connection_bytes, limits.large_message_bytes),
             by_validator: (0..validators).map(for_validator).collect(),
-            // Connections that were accepted while they were silent may all speak at once.
-            waiting: Pool::new(2 * pending_connections),
             pending_connections: PendingConnections::new(pending_connections),
             sockets: Arc::new(Semaphore::new(sockets)),
             open: AtomicUsize::new(0),
@@ -215,14 +210,20 @@ impl Slot {
         }
     }
 
+    /// A pending connection gives up its place meanwhile, so that a crowd which will be refused evicts no visitors.
+    ///
+    /// Connections that were accepted while they were silent may all speak at once, as a reverse proxy's do after a delay.
+    /// Those beyond the limit for pending connections keep their places.
     pub fn note_waiting_for_first_turn(&self, address_prefix: AddressPrefix) -> Counted<'_> {
-        let mut state = self.state.lock();
-        state.lease = self.table.waiting.lease(&self.evicted);
-        state.lease.renew(1, WaitingFor::Server);
-        self.table.pending_connections.count(address_prefix)
+        let counted = self.table.pending_connections.count(address_prefix);
+        if counted.is_within_limit {
+            self.state.lock().lease = self.table.strangers.shard(self.number).lease(&self.evicted);
+        }
+        counted
     }
 
     pub fn note_handshake(&self) {
+        self.state.lock().lease.note_admission();
         self.wait_for_client(HANDSHAKE_BYTES, WaitingFor::Client, HANDSHAKE_TIME_MAX);
     }
 
@@ -287,10 +288,7 @@ impl Slot {
     pub fn note_socket_bytes(&self, bytes: usize) {
         let state = &mut *self.state.lock();
         state.socket_bytes = bytes;
-        // The pool of those that wait for their first turn counts connections, and not bytes.
-        if !state.lease.is_from(&self.table.waiting) {
-            state.lease.resize(state.own_bytes + bytes);
-        }
+        state.lease.resize(state.own_bytes + bytes);
     }
 
     pub fn message_lease(&self) -> Lease {

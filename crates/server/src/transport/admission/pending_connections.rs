@@ -47,6 +47,8 @@ pub struct Counted<'a> {
     pending_connections: &'a PendingConnections,
     address_prefix: AddressPrefix,
     frequent: usize,
+    /// False if more were waiting than have memory set aside for them.
+    pub is_within_limit: bool,
 }
 
 impl PendingConnections {
@@ -67,7 +69,7 @@ impl PendingConnections {
         let waiting = counts.by_address_prefix.entry(address_prefix).or_default();
         waiting.total += 1;
         waiting.frequent += frequent;
-        Counted { pending_connections: self, address_prefix, frequent }
+        Counted { pending_connections: self, address_prefix, frequent, is_within_limit: counts.total <= self.places_max }
     }
 
     /// Whether an address has lately connected more often in an overload than a visitor does. A flood from many addresses

@@ -117,6 +117,10 @@ impl Lease {
         self
     }
 
+    pub fn note_admission(&mut self) {
+        self.is_admitted = true;
+    }
+
     /// Holds `amount` from now on, and evicts others to make room for it. One that is alone may exceed the capacity.
     pub fn renew(&mut self, amount: usize, waiting_for: WaitingFor) {
         self.renew_at(Instant::now(), amount, waiting_for);

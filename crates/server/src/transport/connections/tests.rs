@@ -257,6 +257,15 @@ fn a_saturated_thread_resets_pending_connections_and_refuses_queries_but_keeps_t
     assert_eq!((server.table.counts().refused, server.table.counts().busy_replies), (1, 2));
 }
 
+/// A reverse proxy opens a connection for each request that has piled up in it, and only then sends them.
+#[test]
+fn a_burst_of_connections_that_all_speak_at_once_loses_none_while_the_table_has_room() {
+    let server = Server::start(Limits::default());
+    let burst = Vec::from_iter((0..3 * PENDING_CONNECTIONS_PER_THREAD).map(|_| server.connect_from(1)));
+    server.hold(|| burst.iter().for_each(|client| send(client, "/v1/time")));
+    assert_eq!(burst.iter().filter(|client| !gets_reply(client)).count(), 0, "{:?}", server.table.counts());
+}
+
 /// A thread that must wait for a core looks for events only a few hundred times a second.
 #[test]
 #[cfg(target_os = "linux")]
