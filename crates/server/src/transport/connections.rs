@@ -290,6 +290,9 @@ impl Connection {
     }
 
     async fn answer(&self, request: Request) -> Response {
+        if request.method == Method::POST && request.target.path() == "/v1/time" {
+            self.caller.pass_queue();
+        }
         match self.caller.turn_or_refusal().await {
             Err(_) if request.method == Method::HEAD => Response::empty(StatusCode::TOO_MANY_REQUESTS),
             Err(refusal) => Response::collect(Refused(refusal).into_response()).await,

@@ -69,7 +69,12 @@ impl PendingConnections {
         let waiting = counts.by_address_prefix.entry(address_prefix).or_default();
         waiting.total += 1;
         waiting.frequent += frequent;
-        Counted { pending_connections: self, address_prefix, frequent, is_within_limit: counts.total <= self.places_max }
+        Counted {
+            pending_connections: self,
+            address_prefix,
+            frequent,
+            is_within_limit: counts.total <= self.places_max,
+        }
     }
 
     /// Whether an address has lately connected more often in an overload than a visitor does. A flood from many addresses

@@ -41,6 +41,10 @@ pub const READING_PER_TURN_MAX: Duration = Duration::from_micros(500);
 /// A thread gives turns for this long before it looks for new requests, which takes a system call.
 pub const TURNS_WITHOUT_READING_MAX: Duration = Duration::from_millis(1);
 
+/// An overloaded thread lets one call for a time reading pass its queue in each such interval, or a burst's worth at once.
+/// That is enough for five mirrors, and takes under a hundredth of the thread.
+pub const PASSING_INTERVAL: Duration = Duration::from_millis(2);
+
 /// What a cheap request may enter. A page of 100 rows takes about 20, and over 200 if no index gives its order.
 pub const CHEAP_PAGES: usize = 256;
 

@@ -2,6 +2,8 @@
 //!
 //! A request is read as soon as it arrives, which costs little. That tells a write from a query, and lets the thread
 //! notice a client that hangs up. Everything that costs more waits for a turn in the thread's [`FairQueue`].
+//!
+//! A call for a time reading costs less than waiting for a turn does, so it [passes the queue](Caller::pass_queue).
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -21,7 +23,7 @@ use tokio::{
 
 use super::{
     fair_queue::{Class, FairQueue, Source},
-    policy::{ALLOWANCE, CONNECTIONS, READING_PER_TURN_MAX, TURNS_WITHOUT_READING_MAX},
+    policy::{ALLOWANCE, BURST, CONNECTIONS, PASSING_INTERVAL, READING_PER_TURN_MAX, TURNS_WITHOUT_READING_MAX},
 };
 use troth_node::Refusal;
 
@@ -30,6 +32,8 @@ pub struct Scheduler {
     arrived: Notify,
     /// What the thread has spent outside turns since it last gave any, in an overload.
     reading: Mutex<Duration>,
+    /// When the requests that passed the queue in an overload will have been made up for.
+    passed_until: Mutex<Instant>,
 }
 
 /// One connection, as the queues see it.
@@ -53,9 +57,14 @@ struct State {
 }
 
 impl Scheduler {
+    fn new() -> Arc<Self> {
+        let (reading, passed_until) = (Mutex::default(), Instant::now().into());
+        Arc::new(Self { queue: FairQueue::new(), arrived: Notify::new(), reading, passed_until })
+    }
+
     /// Gives turns on `thread` for as long as that runs.
     pub fn start(thread: &Handle) -> Arc<Self> {
-        let turns = Arc::new(Self { queue: FairQueue::new(), arrived: Notify::new(), reading: Mutex::default() });
+        let turns = Self::new();
         thread.spawn(turns.clone().give());
         turns
     }
@@ -115,8 +124,7 @@ impl Caller {
     /// It never waits for a turn, so it needs no thread to give them.
     #[cfg(test)]
     pub fn exempt() -> Arc<Self> {
-        let turns = Arc::new(Scheduler { queue: FairQueue::new(), arrived: Notify::new(), reading: Mutex::default() });
-        let caller = Self::new(&turns, Source::numbered(0));
+        let caller = Self::new(&Scheduler::new(), Source::numbered(0));
         caller.set_exempt(true);
         caller
     }
@@ -153,6 +161,22 @@ impl Caller {
     /// work has limits of its own.
     pub fn set_exempt(&self, is_exempt: bool) {
         self.state.lock().is_exempt = is_exempt;
+    }
+
+    /// Gives a very cheap request its turn at once, unless the thread is overloaded and many have just had theirs in this way.
+    ///
+    /// A mirror asks for readings far more often than an address's share allows. If those were late in an overload, the clients
+    /// of the cache in front of it would turn to the validators, and keep them overloaded.
+    pub fn pass_queue(&self) {
+        let now = Instant::now();
+        if self.turns.queue.is_overloaded(now) {
+            let mut passed_until = self.turns.passed_until.lock();
+            if *passed_until > now + BURST {
+                return;
+            }
+            *passed_until = now.max(*passed_until) + PASSING_INTERVAL;
+        }
+        self.state.lock().has_turn = true;
     }
 
     /// Waits until this connection may use its thread.
@@ -223,4 +247,19 @@ async fn run_woken_tasks() {
 /// The thread's own time, so that nobody is charged for a core that the thread lost.
 pub fn thread_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+#[test]
+fn in_an_overload_a_flood_passes_the_queue_only_at_the_pace_that_mirrors_need() {
+    let (scheduler, source, began) = (Scheduler::new(), Source::numbered(0), Instant::now());
+    let caller = Caller::new(&scheduler, source);
+    let passes = |_: &u32| {
+        caller.begin(Class::Write);
+        caller.pass_queue();
+        caller.state.lock().has_turn
+    };
+    assert_eq!((0..1000).filter(passes).count(), 1000);
+    let _waiting = scheduler.queue.push(source, Class::Query, None, oneshot::channel().0, began - 2 * BURST);
+    let passed = (0..100_000).filter(passes).count() as u32;
+    assert!((BURST..=BURST + began.elapsed() + PASSING_INTERVAL).contains(&(passed * PASSING_INTERVAL)), "{passed}");
 }

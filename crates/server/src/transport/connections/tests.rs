@@ -162,6 +162,13 @@ fn a_mirrors_request_for_blocks_comes_before_a_query() {
 }
 
 #[test]
+fn a_call_for_a_reading_waits_for_no_turn() {
+    let server = Server::start(Limits::default());
+    let [write, time] = [1; 2].map(|address| server.open_from(address));
+    assert_eq!(server.order_of(&[(&write, "/v1/submit?write"), (&time, "/v1/time?time")]), ["time", "write"]);
+}
+
+#[test]
 fn a_client_that_hangs_up_while_it_waits_is_not_served() {
     let server = Server::start(Limits::default());
     let gone = [server.connect_from(1), server.open_from(1)];
