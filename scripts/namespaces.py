@@ -45,6 +45,7 @@ def isolate() -> None:
     # `unshare` keeps the id of the process, so no other process can pass for one that has its own namespace.
     if os.environ.get("TROTH_UNSHARED") != str(os.getpid()):
         os.environ["TROTH_UNSHARED"] = str(os.getpid())
+        os.environ["no_proxy"] = "*"  # Only this script's own servers can be reached from there.
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 

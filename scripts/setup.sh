@@ -1,6 +1,11 @@
 # shellcheck shell=bash
 # Finds or installs what a build needs. Each `need_` function does nothing on a machine that already has it.
 
+# Unlike Troth, curl and Python would send their calls for a test's own servers to a proxy.
+no_proxy="${no_proxy:-${NO_PROXY:-}}"
+[ "$no_proxy" = "*" ] || no_proxy="${no_proxy:+$no_proxy,}localhost,127.0.0.1"
+export no_proxy
+
 say() { printf '==> %s\n' "$*" >&2; }
 die() { printf 'error: %s\n' "$*" >&2; exit 1; }
 have() { command -v "$1" >/dev/null; }

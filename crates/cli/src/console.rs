@@ -56,8 +56,9 @@ pub fn run(Args { network, listen, files: dir }: Args) -> Result<ExitCode> {
             );
         }
         writeln!(io::stdout(), "The console is at http://{}/", listener.local_addr()?)?;
-        // A publisher may renew the file at any time.
-        let newest = async move || files::text(&network).or(Err(StatusCode::SERVICE_UNAVAILABLE));
+        // A publisher may renew the file at any time. It is written out anew, which leaves out any credentials in its URLs.
+        let text = move || anyhow::Ok(serde_json::to_string_pretty(&files::network(&network)?)?);
+        let newest = async move || text().or(Err(StatusCode::SERVICE_UNAVAILABLE));
         axum::serve(listener, with_page(Router::new().route("/network.json", get(newest)), &dir)).await?;
         Ok(ExitCode::SUCCESS)
     })

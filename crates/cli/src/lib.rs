@@ -33,7 +33,7 @@ use std::{
     io::{self, Write},
     process::ExitCode,
 };
-use troth_terminal::connect;
+use troth_terminal::{connect, hangup};
 
 /// What a shell reports for a process that SIGPIPE ended.
 const BROKEN_PIPE: u8 = 141;
@@ -102,11 +102,25 @@ enum Command {
     Compare,
 }
 
+impl Command {
+    /// Servers, and the commands that watch for an [`Interrupt`], are left out. They handle all their signals themselves.
+    fn runs_for_long(&self) -> bool {
+        use Command::{Backup, Console, Dump, Import, Job, Proxy, Replicate, Watch};
+        matches!(self, Backup(_) | Console(_) | Dump(_) | Import(_) | Job(_) | Proxy(_) | Replicate(_) | Watch(_))
+    }
+}
+
 pub fn main() -> ExitCode {
     if lab::is_wanted() {
         return exit_code(lab::launch());
     }
-    exit_code(match Command::parse() {
+    let command = Command::parse();
+    if command.runs_for_long()
+        && let Err(error) = hangup::reload_unless_terminal_closes()
+    {
+        return exit_code(Err(error.into()));
+    }
+    exit_code(match command {
         Command::Demo | Command::Bench | Command::Liar | Command::Chaos | Command::Measure | Command::Compare => {
             lab::launch()
         }

@@ -19,6 +19,7 @@ use std::{
 };
 use tokio::sync::oneshot;
 use tracing_subscriber::EnvFilter;
+use troth_terminal::hangup;
 
 /// These log a failed disk, or the stop that follows it, in their own words. The server's last error says it better.
 const ECHOES: &str = "commonware_runtime::utils::handle=off,\
@@ -68,6 +69,9 @@ impl Process {
         let log = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
         log.with_writer(Mutex::new(Messages::start())).with_ansi(io::stderr().is_terminal()).init();
         let stop = stop_signal()?;
+        hangup::reload_and(|| {
+            tracing::info!("got SIGHUP, and will read its TLS certificate and roots again within a second")
+        })?;
         if self.tethered {
             thread::spawn(|| {
                 // An error also means that the other end is gone.

@@ -41,7 +41,7 @@ pub use light_client::{
 pub use native::{
     Abstention, Arriving, HTTP_PROTOCOL, HintDatagrams, HttpClient, LightClient, MOVED_HEADER, Native, Restore,
     ServerStatus, ServerVersions, Servers, SetupError, Sighting, Transacted, Transaction, WIRE_VERSION_HEADER,
-    announced_nonce, tls_provider, tls_roots,
+    announced_nonce, forget_system_roots, tls_provider, tls_roots,
 };
 #[cfg(feature = "native")]
 #[doc(hidden)]

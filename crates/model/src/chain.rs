@@ -8,4 +8,5 @@ pub mod freshness;
 pub mod header;
 pub mod history;
 pub mod network;
+pub mod url;
 pub mod version;

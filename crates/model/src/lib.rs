@@ -32,6 +32,7 @@ pub use chain::{
     header::Header,
     history::{History, Restart},
     network::{Cache, Checked, Committee, Genesis, Network, Publisher, ServerAddress},
+    url,
     version::{Height, Version},
 };
 pub use compatibility::{OtherVersion, PEER_VERSION, PROGRAM_VERSION, WIRE_VERSION};

@@ -113,6 +113,12 @@ impl Folder {
         {
             return Err(bad_file(&dir.join(SETTINGS))("`advertise.url` must be http://HOST:PORT or https://HOST:PORT"));
         }
+        if settings.advertise.as_ref().is_some_and(|advertise| troth_model::url::credentials(&advertise.url).is_some())
+        {
+            return Err(bad_file(&dir.join(SETTINGS))(
+                "`advertise.url` is made public, so it must hold no credentials",
+            ));
+        }
         if peers != servers && (peers > 0 || settings.advertise.is_none()) {
             let problem = format!("`peers` has {peers} addresses; give one for each of the {servers} servers");
             return Err(bad_file(&dir.join(SETTINGS))(problem));

@@ -19,8 +19,9 @@ use std::{
 pub struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
-    /// From now on the first signal only raises the flag. A second ends the process at once.
+    /// From now on the first signal only raises the flag. A second ends the process at once. `SIGHUP` [reloads](crate::hangup).
     pub fn watch() -> io::Result<Self> {
+        crate::hangup::reload_unless_terminal_closes()?;
         let interrupt = Self::default();
         for signal in [SIGINT, SIGTERM] {
             flag::register_conditional_default(signal, interrupt.0.clone())?;

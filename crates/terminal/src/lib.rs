@@ -1,7 +1,8 @@
-//! What all commands share: the options of a client, the small files that they are given, their output and Ctrl-C.
+//! What all commands share: the options of a client, the small files that they are given, their output and their signals.
 
 pub mod connect;
 pub mod files;
+pub mod hangup;
 mod interrupt;
 pub mod passphrase;
 pub mod show;

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 use tokio::{net::UdpSocket, time::timeout};
-use troth_model::{Network, wire};
+use troth_model::{Network, ServerAddress, wire};
 
 const PREFIX: &[u8] = b"troth hint ";
 const NONCE_BYTES: usize = 32;
@@ -36,7 +36,7 @@ pub struct HintDatagrams {
 
 impl HintDatagrams {
     pub fn new(network: &Network) -> Self {
-        let urls = Vec::from_iter(network.servers.iter().map(|server| server.url.trim_end_matches('/')));
+        let urls = Vec::from_iter(network.servers.iter().map(ServerAddress::public_url));
         let address = |uri: Uri| Some((uri.host()?.trim_matches(['[', ']']).to_owned(), uri.port_u16()?));
         let publishers = network.publishers.iter().filter_map(|publisher| address(publisher.url.parse().ok()?));
         Self {

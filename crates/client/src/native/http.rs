@@ -1,4 +1,4 @@
-//! A pool of HTTP/1.1 connections, which use TLS 1.3 for `https://` URLs.
+//! A pool of HTTP/1.1 connections, which use [TLS](super::tls) for `https://` URLs.
 //!
 //! TLS keeps queries private and lets a page that was loaded over HTTPS reach a server. No answer is trusted because of it.
 
@@ -9,27 +9,21 @@ use super::{
     framing::{CountedBody, TooMuchFraming},
     hello::protocols_announcing,
     lingering::{self, Lingering},
+    proxies::{Proxies, Route},
     sockets::{Abrupt, CALL_CONTEXT, WatchedConnector},
+    tls::{client_config, is_of_unknown_issuer},
 };
 use crate::{Call, Fault, Question};
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, join};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{Request, Response, Uri, body::Body};
+use hyper::{Request, Response, Uri, body::Body, header::PROXY_AUTHORIZATION};
 use hyper_rustls::HttpsConnector;
 use hyper_util::{
     client::legacy::{self, connect::capture_connection},
     rt::{TokioExecutor, TokioTimer},
 };
-use rustls::{
-    CertificateError, ClientConfig, RootCertStore,
-    client::Resumption,
-    crypto::{
-        CryptoProvider,
-        aws_lc_rs::{self, cipher_suite, kx_group},
-    },
-    pki_types::{CertificateDer, pem::PemObject},
-};
+use rustls::{CertificateError, ClientConfig};
 use std::{
     error::Error,
     io,
@@ -40,16 +34,6 @@ use tokio::time::{Instant, timeout};
 use tower_service::Service;
 use troth_model::{Reply, SignedTransaction};
 
-/// The public certificate authorities, and `extra_roots`.
-pub fn tls_roots(extra_roots: &[String]) -> Result<RootCertStore, SetupError> {
-    let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
-    for (index, pem) in extra_roots.iter().enumerate() {
-        let root = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
-        root.and_then(|root| roots.add(root).ok()).ok_or(SetupError::TlsRoot(index))?;
-    }
-    Ok(roots)
-}
-
 /// Each new connection takes the newest.
 type SharedConfig = Arc<RwLock<Arc<ClientConfig>>>;
 
@@ -57,47 +41,43 @@ type SharedConfig = Arc<RwLock<Arc<ClientConfig>>>;
 #[derive(Clone, Debug)]
 pub struct HttpClient {
     tls: SharedConfig,
+    proxies: Proxies,
     pool: legacy::Client<Connector, Full<Bytes>>,
     queue: Arc<CallQueue>,
 }
 
 impl HttpClient {
-    /// Trusts the public certificate authorities, and also `extra_roots`, each of which is one certificate in PEM.
+    /// Trusts the usual certificate authorities, and also `extra_roots`, each of which is one certificate in PEM.
+    /// It uses the proxies that the environment names.
     pub fn new(extra_roots: &[String]) -> Result<Self, SetupError> {
-        let tls = Arc::new(RwLock::new(Self::config(extra_roots)?));
-        Ok(Self::with_config(tls, WatchedConnector::default(), usize::MAX))
+        Self::through(Proxies::from_env(), extra_roots)
+    }
+
+    pub(super) fn through(proxies: Proxies, extra_roots: &[String]) -> Result<Self, SetupError> {
+        let tls = Arc::new(RwLock::new(client_config(extra_roots)?));
+        Ok(Self::with_config(tls, Route { tcp: WatchedConnector::default(), proxies }, usize::MAX))
     }
 
     /// Replaces the extra roots, also of every client that was made from this one. Open connections stay.
     pub(super) fn set_roots(&self, extra_roots: &[String]) -> Result<(), SetupError> {
-        let config = Self::config(extra_roots)?;
+        let config = client_config(extra_roots)?;
         *self.tls.write().expect("no holder panics") = config;
         Ok(())
     }
 
-    fn config(extra_roots: &[String]) -> Result<Arc<ClientConfig>, SetupError> {
-        let mut tls = ClientConfig::builder_with_provider(tls_provider().into())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("the provider supports TLS 1.3")
-            .with_root_certificates(tls_roots(extra_roots)?)
-            .with_no_client_auth();
-        // Resumption saves no round trip in TLS 1.3, and a ticket would let a server link a client's connections.
-        tls.resumption = Resumption::disabled();
-        Ok(tls.into())
-    }
-
     /// Returns a client that trusts the same roots, and has connections of its own.
     pub(super) fn apart(&self, tcp: &WatchedConnector, idle_max: usize) -> Self {
-        Self::with_config(self.tls.clone(), tcp.clone(), idle_max)
+        Self::with_config(self.tls.clone(), Route { tcp: tcp.clone(), proxies: self.proxies.clone() }, idle_max)
     }
 
-    fn with_config(tls: SharedConfig, tcp: WatchedConnector, idle_max: usize) -> Self {
-        let connector = Connector { tcp, tls: tls.clone(), dialling: Arc::default() };
+    fn with_config(tls: SharedConfig, route: Route, idle_max: usize) -> Self {
+        let proxies = route.proxies.clone();
+        let connector = Connector { route, tls: tls.clone(), dialling: Arc::default() };
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_max_idle_per_host(idle_max)
             .build(connector);
-        Self { tls, pool, queue: Arc::default() }
+        Self { tls, proxies, pool, queue: Arc::default() }
     }
 
     /// Makes one request and returns the whole response, whatever its status. Nothing in it is checked.
@@ -112,6 +92,9 @@ impl HttpClient {
         let is_small_write = request.uri().path().ends_with(SignedTransaction::PATH)
             && request.body().size_hint().lower() <= lingering::BYTES_MAX as u64;
         let turn = self.queue.turn(CALL_CONTEXT.try_with(|call| call.began).unwrap_or_else(|_| Instant::now())).await;
+        if let Some(value) = self.proxies.authorization(request.uri()) {
+            request.headers_mut().insert(PROXY_AUTHORIZATION, value);
+        }
         let mut connection = capture_connection(&mut request);
         let seek = async move {
             // This also ends if the request fails without a connection.
@@ -126,23 +109,9 @@ impl HttpClient {
     }
 }
 
-/// The algorithms that clients and servers offer, cheapest first. P-384 is left out, because a flood would choose it
-/// to make each handshake cost the server more.
-pub fn tls_provider() -> CryptoProvider {
-    CryptoProvider {
-        cipher_suites: vec![
-            cipher_suite::TLS13_AES_128_GCM_SHA256,
-            cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
-            cipher_suite::TLS13_AES_256_GCM_SHA384,
-        ],
-        kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
-        ..aws_lc_rs::default_provider()
-    }
-}
-
 #[derive(Clone, Debug)]
 struct Connector {
-    tcp: WatchedConnector,
+    route: Route,
     dialling: Arc<Dialling>,
     tls: SharedConfig,
 }
@@ -153,18 +122,18 @@ impl Service<Uri> for Connector {
     type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
 
     fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Self::Error>> {
-        self.tcp.poll_ready(context).map_err(Into::into)
+        self.route.poll_ready(context).map_err(Into::into)
     }
 
     /// The pool goes on connecting after a request has found another connection. Without a time limit, a server that
     /// never finishes its handshakes could make the client hold any number of sockets.
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let Self { tcp, tls, dialling } = self.clone();
+        let Self { route, tls, dialling } = self.clone();
         let mut tls = tls.read().expect("no holder panics").clone();
         if let Ok(Some(nonce)) = CALL_CONTEXT.try_with(|call| call.nonce) {
             Arc::make_mut(&mut tls).alpn_protocols = protocols_announcing(nonce);
         }
-        let connect = async move { timeout(Call::TIME_MAX, HttpsConnector::from((tcp, tls)).call(uri)).await? };
+        let connect = async move { timeout(Call::TIME_MAX, HttpsConnector::from((route, tls)).call(uri)).await? };
         Box::pin(async move {
             match dialling.dial::<_, Self::Error>(connect).await {
                 Ok((stream, _counted)) => Ok(Abrupt { stream, _counted }),
@@ -180,8 +149,8 @@ fn explain_handshake(mut error: &(dyn Error + 'static)) -> Option<String> {
         error = wrapper.get_ref()?;
     }
     let reason = match error.downcast_ref()? {
-        rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature) => {
-            "its certificate is from neither a public authority nor one in the network's `tls_roots`".into()
+        error if is_of_unknown_issuer(error) => {
+            "its certificate is from neither a public authority nor one in the network's `tls_roots` or the system's store".into()
         }
         // The library's own message would repeat names that the server chose, which could hold terminal escapes.
         rustls::Error::InvalidCertificate(CertificateError::NotValidForNameContext { .. }) => {

@@ -1,16 +1,19 @@
 //! HTTP to a network's servers, over connections that stay open.
 
 use super::{
-    Environment, HintDatagrams, ServerVersions, WIRE_VERSION_HEADER, browser,
+    Environment, HintDatagrams, ServerVersions, WIRE_VERSION_HEADER,
+    address::Address,
+    browser,
     framing::CountedBody,
     http::{HttpClient, unreachable},
+    proxies::Proxies,
     sockets::{CALL_CONTEXT, CallContext, WatchedConnector},
 };
 use crate::{Call, Delivery, Fault, SignatureCache};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Either, Full};
 use hyper::{
-    Method, Request, StatusCode, Uri,
+    Method, Request, StatusCode,
     body::Body,
     header::{ACCEPT, AUTHORIZATION, CACHE_CONTROL},
     http::response::Parts,
@@ -24,7 +27,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use troth_model::{Attestation, Catalogue, Checked, Height, Network};
+use troth_model::{Attestation, Catalogue, Checked, Height, Network, ServerAddress, url::without_credentials};
 use troth_verify::Rejection;
 
 /// The header of a reply that [`Call::moved_at`] is taken from.
@@ -51,8 +54,10 @@ pub struct Servers {
     /// As the file had it.
     pub(super) checked: Option<Checked>,
     /// The first of the publishers' [`troth_model::Publisher::file_url`].
-    file_url: Option<Arc<str>>,
+    file_url: Option<Arc<Address>>,
     hint_datagrams: Arc<HintDatagrams>,
+    /// A proxy carries no datagrams.
+    are_publishers_behind_proxy: bool,
 }
 
 /// What whoever watches is told of each call.
@@ -104,7 +109,7 @@ impl fmt::Debug for Credentials {
 /// Each has its own pool of connections, and so its own lock.
 #[derive(Clone, Debug)]
 struct Server {
-    url: String,
+    address: Address,
     pool: HttpClient,
     environment: Environment,
 }
@@ -323,12 +328,24 @@ struct VersionClaim {
 }
 
 impl Servers {
-    /// Connects to nothing yet.
+    /// Connects to nothing yet. It will use the proxies that the environment names.
     pub fn new(network: &Network) -> Result<Self, SetupError> {
+        Self::through(Proxies::from_env(), network)
+    }
+
+    /// The same, but it uses no proxy.
+    pub fn direct(network: &Network) -> Result<Self, SetupError> {
+        Self::through(Proxies::default(), network)
+    }
+
+    fn through(proxies: Proxies, network: &Network) -> Result<Self, SetupError> {
         if network.servers.is_empty() {
             return Err(SetupError::NoServers);
         }
-        let (http, tcp) = (HttpClient::new(&network.tls_roots)?, WatchedConnector::default());
+        let are_publishers_behind_proxy =
+            network.publishers.iter().any(|publisher| proxies.stand_before(&publisher.url));
+        let file_url = network.publishers.iter().find_map(|publisher| publisher.file_url.as_deref());
+        let (http, tcp) = (HttpClient::through(proxies, &network.tls_roots)?, WatchedConnector::default());
         let server = |url| Server::new(url, http.apart(&tcp, usize::MAX));
         let servers = network.servers.iter().map(|address| server(&address.url)).collect::<Result<_, _>>()?;
         let caches = network.caches.iter().map(|cache| server(&cache.url)).collect::<Result<_, _>>()?;
@@ -341,7 +358,8 @@ impl Servers {
             accepts_stale: false,
             is_browser: false,
             checked: network.checked.clone(),
-            file_url: network.publishers.iter().find_map(|publisher| publisher.file_url.as_deref()).map(Arc::from),
+            file_url: file_url.map(|url| Address::of(url).into()),
+            are_publishers_behind_proxy,
             hint_datagrams: HintDatagrams::new(network).into(),
         })
     }
@@ -414,12 +432,13 @@ impl Servers {
     }
 
     pub fn urls(&self) -> impl ExactSizeIterator<Item = &str> {
-        self.servers.iter().map(|server| server.url.as_str())
+        self.servers.iter().map(|server| server.address.url.as_str())
     }
 
     pub async fn status(&self, server: usize) -> Result<ServerStatus, Fault> {
         let server = &self.servers[server];
-        let request = Request::get(format!("{}/v1/status", server.url)).body(Full::default());
+        let request =
+            server.address.authorise(Request::get(format!("{}/v1/status", server.address.url))).body(Full::default());
         let unread = &AtomicUsize::new(0);
         let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX, STATUS_BYTES_MAX, |_| (), unread).await?;
         serde_json::from_slice(&body).map_err(|_| {
@@ -433,7 +452,7 @@ impl Servers {
     }
 
     fn can_send_datagrams(&self) -> bool {
-        self.hint_datagrams.has_publishers() && self.environment().0.is_none()
+        self.hint_datagrams.has_publishers() && !self.are_publishers_behind_proxy && self.environment().0.is_none()
     }
 
     pub(super) async fn ask_for_hint(&self) -> Option<Checked> {
@@ -444,12 +463,13 @@ impl Servers {
     }
 
     pub(super) async fn fetch_hint(&self) -> Option<Checked> {
-        let request = Request::get(self.file_url.as_deref()?).header(CACHE_CONTROL, "no-cache").body(Full::default());
+        let file = self.file_url.as_deref()?;
+        let request = file.authorise(Request::get(&file.url)).header(CACHE_CONTROL, "no-cache").body(Full::default());
         let unread = &AtomicUsize::new(0);
         // A pool can call any address.
         let reply = self.servers[0].exchange(request, STATUS_TIME_MAX, FILE_BYTES_MAX, |_| (), unread).await.ok()?;
         let file: Network = serde_json::from_slice(&reply.body).ok()?;
-        file.checked.filter(|_| file.servers.iter().map(|server| server.url.trim_end_matches('/')).eq(self.urls()))
+        file.checked.filter(|_| file.servers.iter().map(ServerAddress::public_url).eq(self.urls()))
     }
 
     pub fn signature_cache(&self) -> &SignatureCache {
@@ -506,13 +526,18 @@ impl Servers {
 
     fn request(&self, call: Call) -> hyper::http::Result<Request<Full<Bytes>>> {
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
-        let listed = &self.place(call.server).url;
-        let url = call.url_instead_of(listed);
-        let mut request = Request::builder().method(method).uri(url.to_owned() + &call.target);
-        // A learnt URL may be another validator's, which could replay the credential to the one that it was made for.
-        let credentials = self.credentials.as_ref().filter(|_| url == listed);
-        if let Some(credential) = credentials.and_then(|credentials| credentials.0(call.server)) {
-            request = request.header(AUTHORIZATION, credential);
+        let listed = &self.place(call.server).address;
+        // A call to a cache names its URL as the file has it.
+        let url = call.url_instead_of(&listed.url);
+        let url = if listed.basic_authorization.is_some() { without_credentials(url) } else { url.into() };
+        let mut request = Request::builder().method(method).uri([&*url, &call.target].concat());
+        // A learnt URL may be another validator's, which could replay a credential to the one that it was made for.
+        if url == listed.url {
+            let credentials = self.credentials.as_ref().filter(|_| listed.basic_authorization.is_none());
+            request = match credentials.and_then(|credentials| credentials.0(call.server)) {
+                Some(credential) => request.header(AUTHORIZATION, credential),
+                None => listed.authorise(request),
+            };
         }
         if self.accepts_stale {
             request = request.header(CACHE_CONTROL, "max-stale");
@@ -529,13 +554,7 @@ impl Servers {
 
 impl Server {
     fn new(url: &str, pool: HttpClient) -> Result<Self, SetupError> {
-        let is_sound = |uri: Uri| {
-            matches!(uri.scheme_str(), Some("http" | "https")) && uri.host().is_some() && uri.query().is_none()
-        };
-        if !url.parse().is_ok_and(is_sound) {
-            return Err(SetupError::Url(url.into()));
-        }
-        Ok(Self { url: url.trim_end_matches('/').into(), pool, environment: Environment::default() })
+        Ok(Self { address: Address::of_server(url)?, pool, environment: Environment::default() })
     }
 
     async fn exchange(

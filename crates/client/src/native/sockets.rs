@@ -46,6 +46,9 @@ const HEAD_START_MAX: Duration = Duration::from_millis(300);
 const HEAD_START_MIN: Duration = Duration::from_millis(100);
 /// A TLS client's first write is its hello, its second ends the handshake, and its third is a request.
 const LAST_HANDSHAKE_WRITE: u32 = 2;
+/// The first byte of a handshake's record in the clear. After the hello, one is sent only under TLS 1.2 or as a second hello.
+/// The client then waits for the server, so nothing would follow it.
+const CLEAR_HANDSHAKE_RECORD: u8 = 22;
 
 tokio::task_local! {
     /// This is set while a call is polled, since the pool tells a connector nothing but the address.
@@ -84,6 +87,8 @@ pub(super) struct WatchedSocket {
     tcp: TokioIo<TcpStream>,
     is_tls: bool,
     is_browser: bool,
+    /// Whether its requests must name the whole URL.
+    leads_to_forwarding_proxy: bool,
     writes: u32,
     framing: Framing,
     closing: ReportClosing,
@@ -136,6 +141,7 @@ impl Service<Uri> for WatchedConnector {
                 tcp: TokioIo::new(tcp),
                 is_tls,
                 is_browser,
+                leads_to_forwarding_proxy: false,
                 writes: 0,
                 framing: Framing::default(),
                 closing,
@@ -194,9 +200,15 @@ fn cork(_socket: SockRef, _is_on: bool) {
     let _ = _socket.set_tcp_cork(_is_on);
 }
 
+impl WatchedSocket {
+    pub fn into_forwarding_proxy(self) -> Self {
+        Self { leads_to_forwarding_proxy: true, ..self }
+    }
+}
+
 impl Connection for WatchedSocket {
     fn connected(&self) -> Connected {
-        self.tcp.connected().extra(self.framing.clone())
+        self.tcp.connected().proxy(self.leads_to_forwarding_proxy).extra(self.framing.clone())
     }
 }
 
@@ -228,7 +240,8 @@ impl Write for WatchedSocket {
     ) -> Poll<io::Result<usize>> {
         let write = self.writes.saturating_add(1);
         let corks = self.is_tls && !self.is_browser;
-        if corks && write == LAST_HANDSHAKE_WRITE {
+        let awaits_server = || slices.iter().any(|record| record.first() == Some(&CLEAR_HANDSHAKE_RECORD));
+        if corks && write == LAST_HANDSHAKE_WRITE && !awaits_server() {
             cork(self.tcp.inner().into(), true);
         }
         let written = ready!(Pin::new(&mut self.tcp).poll_write_vectored(context, slices));
@@ -328,6 +341,17 @@ mod tests {
                 poll_fn(|context| Pin::new(&mut socket).poll_write(context, b"bytes")).await.unwrap();
                 assert_eq!(SockRef::from(socket.tcp.inner()).tcp_cork().unwrap(), is_kept);
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_part_of_the_handshake_that_the_server_must_answer_is_sent_at_once() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let uri = format!("https://{}", listener.local_addr().unwrap()).parse().unwrap();
+        let mut socket = WatchedConnector::default().call(uri).await.unwrap();
+        for _ in 0..LAST_HANDSHAKE_WRITE {
+            poll_fn(|context| Pin::new(&mut socket).poll_write(context, &[CLEAR_HANDSHAKE_RECORD])).await.unwrap();
+            assert!(!SockRef::from(socket.tcp.inner()).tcp_cork().unwrap());
         }
     }
 

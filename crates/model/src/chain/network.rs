@@ -1,5 +1,6 @@
 //! How a network began, and so all that a client must take on trust.
 
+use super::url;
 use crate::{
     Bucket, Catalogue, ColumnId, Domain, Grouping, Hash, Header, Height, History, PublicKey, Query, Scan, Timestamp,
     digest, wire,
@@ -102,10 +103,11 @@ pub struct Network {
 pub struct Publisher {
     pub key: PublicKey,
     /// Where servers reach it. Clients only ask for its hint, by a datagram to the same host and port.
+    #[serde(serialize_with = "url::serialize")]
     pub url: String,
     /// Where a web host serves the `network.json` that it keeps. An installed client whose datagram gets no reply looks
     /// there for [`Checked::unresponsive`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none", serialize_with = "url::serialize_optional")]
     pub file_url: Option<String>,
 }
 
@@ -116,6 +118,7 @@ impl Publisher {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cache {
+    #[serde(serialize_with = "url::serialize")]
     pub url: String,
     /// The columns by which a query may choose rows and still go to this cache, each as `table.column`, or as `column` for
     /// every table. A column whose values identify a person does not belong here.
@@ -172,12 +175,19 @@ impl Checked {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerAddress {
+    /// It may hold [credentials](url).
+    #[serde(serialize_with = "url::serialize")]
     pub url: String,
 }
 
 impl ServerAddress {
-    /// Returns the URL without its scheme, which for a server that is reached directly is `HOST:PORT`.
+    /// Returns the URL without its scheme and credentials, which for a server that is reached directly is `HOST:PORT`.
     pub fn host_and_port(&self) -> &str {
-        self.url.split_once("://").map_or(&*self.url, |(_, rest)| rest).trim_end_matches('/')
+        url::location(&self.url)
+    }
+
+    /// Returns the URL as it is shown and compared, without credentials and without a slash at its end.
+    pub fn public_url(&self) -> String {
+        url::without_credentials(self.url.trim_end_matches('/')).into()
     }
 }

@@ -37,7 +37,10 @@ use tokio::{
 };
 use troth_client::{Environment, Servers, SetupError};
 use troth_database::State;
-use troth_model::{EpochProof, Header, Height, Network, PublicKey, SecretKey, ServerAddress, ServerRecord, Timestamp};
+use troth_model::{
+    EpochProof, Header, Height, Network, PublicKey, SecretKey, ServerAddress, ServerRecord, Timestamp,
+    url::without_credentials,
+};
 use troth_node::{Epochs, Service, announcer::Advertised};
 use troth_verify::TrustAnchor;
 
@@ -70,6 +73,8 @@ pub struct Roster {
     /// See [`Self::moved_at`]. Every query reads it, so it is outside the lock.
     moved_at: Arc<AtomicU64>,
     environment: Environment,
+    /// Whether its calls pass by the proxies that the environment names.
+    is_direct: bool,
 }
 
 struct Known {
@@ -117,11 +122,13 @@ impl Known {
         let advertised = self.hints.of(key).filter(|hint| hint.are_advertised).and_then(|hint| hint.url.as_ref());
         let announced = self.announced(key).and_then(|one| one.url.as_ref());
         let learnt = advertised.into_iter().chain(announced).find(|url| is_url(url));
-        // The operators have turned TLS on, and that validator has yet to announce it.
+        // The listed URL may add credentials, or TLS, which the operators have turned on and that validator has yet to announce.
         let is_secured = |listed: &&String| {
-            listed
-                .strip_prefix("https:")
-                .is_some_and(|rest| learnt.is_some_and(|url| url.strip_prefix("http:") == Some(rest)))
+            let public = without_credentials(listed);
+            learnt.is_some_and(|url| {
+                *url == public
+                    || public.strip_prefix("https:").is_some_and(|rest| url.strip_prefix("http:") == Some(rest))
+            })
         };
         let listed = self.listed_url(key);
         listed.filter(is_secured).or(learnt).or(listed)
@@ -203,6 +210,7 @@ impl Roster {
             known: watch::Sender::new(known),
             moved_at: Arc::default(),
             environment: Environment::default(),
+            is_direct: false,
         })
     }
 
@@ -211,9 +219,16 @@ impl Roster {
         Self { environment, ..self }
     }
 
+    /// A validator's calls use no proxy, just as its votes do not.
+    #[must_use]
+    pub fn direct(self) -> Self {
+        Self { is_direct: true, ..self }
+    }
+
     /// Every call that a server makes must go through the result, or the simulator would not see it.
     pub fn servers(&self, network: &Network) -> Result<Servers, SetupError> {
-        Ok(Servers::new(network)?.within(&self.environment))
+        let servers = if self.is_direct { Servers::direct(network) } else { Servers::new(network) };
+        Ok(servers?.within(&self.environment))
     }
 
     fn now(&self) -> Timestamp {
@@ -314,7 +329,7 @@ impl Roster {
             let (network, trust) = (self.network(), self.trust());
             let validators = network.servers.iter().take(trust.committee().0.len());
             let is_missing = |server: &&ServerAddress| {
-                server.url != NO_URL && upstreams.urls().all(|url| url != server.url.trim_end_matches('/'))
+                server.url != NO_URL && upstreams.urls().all(|url| url != server.public_url())
             };
             if validators.filter(is_missing).count() > trust.committee().faults() {
                 return;
@@ -332,7 +347,7 @@ impl Roster {
                 let (trust, own) = (known.trust.clone(), known.own.as_ref().map(|(key, _)| key.public()));
                 is_superseded = trust.committee() != peers.signature_cache().listed().committee();
                 for (&key, url) in trust.committee().0.iter().zip(peers.urls()).filter(|(key, _)| Some(**key) != own) {
-                    if known.url(key).is_some_and(|now| now.trim_end_matches('/') != url) {
+                    if known.url(key).is_some_and(|now| without_credentials(now.trim_end_matches('/')) != url) {
                         let count = known.interruptions.entry(key).or_default();
                         *count = count.saturating_add(1);
                         is_superseded |= *count <= INTERRUPTIONS_MAX;

@@ -115,7 +115,8 @@ impl Checker {
                 return Ok(());
             }
         }
-        let urls = |servers: &[usize]| Vec::from_iter(servers.iter().map(|&server| &*addresses[server].url)).join(", ");
+        let urls =
+            |servers: &[usize]| Vec::from_iter(servers.iter().map(|&server| addresses[server].public_url())).join(", ");
         let forgeable = Vec::from_iter((0..addresses.len()).filter(|&server| !is_authentic(&addresses[server])));
         let vouching = "If you know that these validators have not been replaced, start this once with --vouch";
         Err(Error::Publisher(if !has_quorum(&unheard) {

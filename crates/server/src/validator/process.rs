@@ -94,7 +94,7 @@ impl<'a> Process<'a> {
     fn open(dir: &'a Path, environment: Environment) -> Result<Self, Error> {
         let (settings, network) = Folder::read_without_key(dir)?;
         let key = if retired_key::is_deleted(dir)? { None } else { Some(Folder::read(dir)?.key) };
-        let roster = Roster::open(dir, &network)?.within(environment);
+        let roster = Roster::open(dir, &network)?.within(environment).direct();
         let is_outsider = |key: &_| roster.last_epoch_of(*key).is_none() && settings.advertise.is_none();
         let outsider = key.as_ref().map(SecretKey::public).filter(is_outsider);
         Ok(Self { dir, settings, network, roster, key, outsider })

@@ -78,20 +78,24 @@ async fn select(light_client: &LightClient, sql: &str) -> Selected {
 }
 
 /// `examples/nginx.conf`, in front of another address.
-struct Nginx {
+pub struct Nginx {
     process: Child,
-    url: String,
+    pub url: String,
 }
 
 impl Nginx {
     fn start(site: &Site, origin: &str) -> Self {
+        Self::start_with(site, origin, |configuration| configuration)
+    }
+
+    pub fn start_with(site: &Site, origin: &str, change: impl FnOnce(String) -> String) -> Self {
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
         let configuration = include_str!("../../../../examples/nginx.conf")
             .replace("127.0.0.1:7400", origin.trim_start_matches("http://"))
             .replace("127.0.0.1:7600", &address)
             .replace("worker_processes auto", "worker_processes 2");
-        fs::create_dir(site.path("cache")).unwrap();
-        site.write("cache/nginx.conf", configuration);
+        fs::create_dir_all(site.path("cache")).unwrap();
+        site.write("cache/nginx.conf", change(configuration));
         let mut nginx = Program::new("nginx");
         nginx.env("PATH", env::var("PATH").unwrap() + ":/usr/sbin");
         nginx.arg("-p").arg(site.path("cache")).arg("-c").arg(site.path("cache/nginx.conf"));

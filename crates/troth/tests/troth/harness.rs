@@ -167,9 +167,14 @@ impl Site {
     }
 
     /// What the process says goes to the file `said-N`.
-    pub fn spawn_aloud(&mut self, n: usize, mut command: Command) {
+    pub fn spawn_aloud(&mut self, n: usize, command: Command) {
+        self.spawn_aloud_with_id(n, command);
+    }
+
+    pub fn spawn_aloud_with_id(&mut self, n: usize, mut command: Command) -> u32 {
         let said = fs::File::create(self.path(format!("said-{n}"))).unwrap();
         self.processes.push(command.stderr(said).spawn().unwrap());
+        self.processes.last().unwrap().id()
     }
 
     /// Runs `net/mirror-N` on the Nth port. What it says goes to the file `said-N`.

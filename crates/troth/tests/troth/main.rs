@@ -40,6 +40,8 @@ mod founding_crashes;
 mod golden;
 mod governance;
 mod halts;
+#[cfg(target_os = "linux")]
+mod hangups;
 mod harness;
 mod histories;
 mod hostile_member;
@@ -88,6 +90,7 @@ mod parties;
 #[cfg(target_os = "linux")]
 mod passing_faults;
 mod proposals;
+mod proxies_and_roots;
 mod proxy;
 mod publisher;
 mod quotas;

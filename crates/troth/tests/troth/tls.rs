@@ -4,7 +4,10 @@ use crate::{
     harness::{Site, payment, until},
     rejoining::from_server_0,
 };
-use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256, PKCS_RSA_SHA256, SignatureAlgorithm};
+use rcgen::{
+    CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256, PKCS_ECDSA_P384_SHA384, PKCS_ED25519, PKCS_RSA_SHA256,
+    SignatureAlgorithm,
+};
 use serde_json::json;
 use std::{
     fs,
@@ -17,16 +20,16 @@ use tokio::runtime::Runtime;
 use troth_client::{Fault, LightClient, Limits, Servers};
 use troth_model::{Height, Network, ServerAddress};
 
-const HOUR: Duration = Duration::from_secs(60 * 60);
+pub const HOUR: Duration = Duration::from_secs(60 * 60);
 
 /// A self-signed certificate, which a client accepts only if it has that very one as a root.
-struct Pair {
-    certificate: String,
-    key: String,
+pub struct Pair {
+    pub certificate: String,
+    pub key: String,
 }
 
 impl Pair {
-    fn new(host: &str, algorithm: &'static SignatureAlgorithm, expiry: SystemTime) -> Self {
+    pub fn new(host: &str, algorithm: &'static SignatureAlgorithm, expiry: SystemTime) -> Self {
         let mut params = CertificateParams::new([host.into()]).unwrap();
         params.not_after = expiry.into();
         let key = KeyPair::generate_for(algorithm).unwrap();
@@ -37,7 +40,7 @@ impl Pair {
         Self::new("127.0.0.1", &PKCS_ECDSA_P256_SHA256, SystemTime::now() + time)
     }
 
-    fn expired() -> Self {
+    pub fn expired() -> Self {
         Self::new("127.0.0.1", &PKCS_ECDSA_P256_SHA256, SystemTime::now() - HOUR)
     }
 
@@ -58,7 +61,7 @@ fn until_logged(site: &Site, folder: &str, words: &str) {
     until(words, || site.read(&format!("net/{folder}/log")).contains(words));
 }
 
-fn site_with_tls(options: &[&str]) -> Site {
+pub fn site_with_tls(options: &[&str]) -> Site {
     let mut site = Site::new();
     site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
     site.up(&[&["--tls", "--load", "funds=funds.csv"], options].concat());
@@ -156,7 +159,7 @@ fn a_bad_pair_is_logged_and_the_old_certificate_stays_until_a_good_one_comes() {
         (Pair { certificate: half(&good.certificate), key: good.key.clone() }, "not a whole chain of certificates"),
         (Pair { certificate: good.certificate.clone(), key: half(&good.key) }, "not a whole, unencrypted private key"),
         (Pair { key: Pair::valid_for(HOUR).key, certificate: good.certificate.clone() }, "is not for the key in"),
-        (Pair::new("127.0.0.1", &PKCS_RSA_SHA256, SystemTime::now() + HOUR), "not an ECDSA P-256 key"),
+        (Pair::new("127.0.0.1", &PKCS_ED25519, SystemTime::now() + HOUR), "no kind that every browser takes"),
         (Pair::expired(), "it has expired"),
     ];
     for (pair, complaint) in bad_pairs {
@@ -190,7 +193,7 @@ fn a_server_mends_itself_after_a_bad_renewal_and_after_its_peers_have_changed_th
     from_server_0(&site, "SELECT count(*) FROM troth_keys");
 
     site.write("net/server-0/network.json", urls);
-    Pair::new("127.0.0.1", &PKCS_RSA_SHA256, SystemTime::now() + HOUR).install(&site, "server-0");
+    Pair::new("127.0.0.1", &PKCS_ED25519, SystemTime::now() + HOUR).install(&site, "server-0");
     let state = fs::File::options().write(true).open(site.path("net/server-0/data/state/segments")).unwrap();
     (16_384..state.metadata().unwrap().len()).step_by(1000).for_each(|at| state.write_all_at(b"?", at).unwrap());
     assert_eq!(from_server_0(&site, "SELECT count(*) FROM funds WHERE id % 2 = 0"), json!([[10_000]]));
@@ -218,11 +221,34 @@ fn a_server_mends_itself_although_a_url_has_been_mistyped_since_its_start() {
 }
 
 #[test]
-fn a_server_does_not_start_with_an_rsa_key() {
+fn a_server_starts_with_an_rsa_key_renews_to_p384_and_warns_of_the_cost() {
+    let mut site = site_with_tls(&["--servers", "1"]);
+    let pairs =
+        [&PKCS_RSA_SHA256, &PKCS_ECDSA_P384_SHA384].map(|kind| Pair::new("127.0.0.1", kind, SystemTime::now() + HOUR));
+    let roots = Vec::from_iter(pairs.iter().map(|pair| pair.certificate.clone()));
+    site.kill([0]);
+    site.write(
+        "net/server-0/network.json",
+        serde_json::to_vec(&Network { tls_roots: roots, ..site.network() }).unwrap(),
+    );
+    for (done, pair) in pairs.iter().enumerate() {
+        pair.install(&site, "server-0");
+        if done == 0 {
+            site.serve_aloud(0);
+        }
+        until("it warns", || site.read("said-0").matches("several times the CPU").count() > done);
+        let network = Network { tls_roots: vec![pair.certificate.clone()], ..site.network() };
+        site.write("renewed.json", serde_json::to_vec(&network).unwrap());
+        site.sql_with(&["--network", "renewed.json"], "SELECT name FROM funds").expect("verified");
+    }
+}
+
+#[test]
+fn a_server_does_not_start_with_a_key_that_browsers_refuse() {
     let site = Site::new();
     let address = format!("127.0.0.1:{}", site.ports.first());
     assert_eq!(site.run(&["cluster", "init", "net", "--tls", "--server", &address]).code, 0);
-    Pair::new("127.0.0.1", &PKCS_RSA_SHA256, SystemTime::now() + HOUR).install(&site, "server-0");
+    Pair::new("127.0.0.1", &PKCS_ED25519, SystemTime::now() + HOUR).install(&site, "server-0");
     site.run(&["serve", "net/server-0"]).expect_complaint(&["tls/key.pem", "ECDSA P-256", "RSA"]);
 }
 

@@ -18,7 +18,8 @@ use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use troth_client::{Call, Fault, Servers};
 use troth_model::{
-    EpochConfig, EpochProof, Hash, Malformed, Network, Reply, SecretKey, ServerAddress, Signature, Timestamp, wire,
+    EpochConfig, EpochProof, Hash, Malformed, Network, Reply, SecretKey, ServerAddress, Signature, Timestamp,
+    url::without_credentials, wire,
 };
 use troth_verify::Rejection;
 
@@ -84,7 +85,7 @@ impl Roster {
                         known.listed_peer(key.public(), &settings.peers),
                     ),
                 };
-                let (url, peer) = (url.cloned(), peer.map(ToString::to_string));
+                let (url, peer) = (url.map(|url| without_credentials(url).into_owned()), peer.map(ToString::to_string));
                 (key.clone(), Addresses { are_advertised: url.is_some(), url, peer })
             });
             false

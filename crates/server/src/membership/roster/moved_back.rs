@@ -6,7 +6,7 @@
 use futures::future::join;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
-use troth_model::{Network, ServerAddress};
+use troth_model::{Network, ServerAddress, url::without_credentials};
 
 use super::Roster;
 
@@ -43,8 +43,8 @@ impl Roster {
     fn rival_urls(&self) -> Option<(String, String)> {
         let known = self.known.borrow();
         let key = known.own.as_ref().filter(|(_, addresses)| !addresses.are_advertised)?.0.public();
-        let (listed, announced) = (known.listed_url(key)?, known.announced(key)?.url.as_ref()?);
-        (listed != announced).then(|| (listed.clone(), announced.clone()))
+        let (listed, announced) = (without_credentials(known.listed_url(key)?), known.announced(key)?.url.as_ref()?);
+        (listed != *announced).then(|| (listed.into(), announced.clone()))
     }
 
     async fn is_at(&self, url: &str) -> bool {

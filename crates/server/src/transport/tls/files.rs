@@ -36,6 +36,18 @@ pub struct Certificate {
     pub validity: RangeInclusive<SystemTime>,
 }
 
+impl Certificate {
+    /// Warns of a key that makes handshakes dearer than they need be.
+    pub(super) fn warn_if_costly(&self) {
+        if self.chain_and_key.key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256]).is_none() {
+            tracing::warn!(
+                "the TLS key is not ECDSA P-256, so each new connection takes several times the CPU. For a busy server, \
+                 ask for another certificate, as with `certbot --key-type ecdsa --elliptic-curve secp256r1`"
+            );
+        }
+    }
+}
+
 impl Files {
     pub(super) fn relative_to(&self, dir: &Path) -> Self {
         Self { certificate: dir.join(&self.certificate), key: dir.join(&self.key) }
@@ -65,8 +77,12 @@ fn parse_key(pem: &str) -> Result<Arc<dyn SigningKey>, &'static str> {
     let key = PrivateKeyDer::from_pem_slice(pem.as_bytes());
     let key = key.or(Err("it is not a whole, unencrypted private key in PEM"))?;
     let key = tls_provider().key_provider.load_private_key(key).ok();
-    key.filter(|key| key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256]).is_some()).ok_or(
-        "it is not an ECDSA P-256 key. An RSA key would make each handshake several times as costly, so ask for a new \
-         certificate, as with `certbot --key-type ecdsa`",
+    let schemes = [
+        SignatureScheme::ECDSA_NISTP256_SHA256,
+        SignatureScheme::ECDSA_NISTP384_SHA384,
+        SignatureScheme::RSA_PSS_SHA256,
+    ];
+    key.filter(|key| key.choose_scheme(&schemes).is_some()).ok_or(
+        "it is of no kind that every browser takes. Those are ECDSA P-256 and P-384, and RSA of 2,048 bits or more",
     )
 }

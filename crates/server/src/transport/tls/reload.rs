@@ -30,6 +30,7 @@ impl CurrentCertificate {
     /// An expired certificate is no reason not to start, because a validator is still needed for its votes.
     pub fn watch(files: Files, clients: Clients, runtime: &Handle) -> Result<Arc<Self>, Error> {
         let current = Arc::new(Self(ArcSwap::from_pointee(files.load()?), files, clients));
+        current.0.load().warn_if_costly();
         current.watch_on(runtime);
         Ok(current)
     }
@@ -80,6 +81,7 @@ impl CurrentCertificate {
         let advice = "If they do trust it, add its authority to `tls_roots` in this folder's network.json, or restart";
         let refused = |why| bad_file(&files.certificate)(format!("clients would refuse it: {why}. {advice}"));
         self.2.check_renewal(&self.0.load(), &loaded).map_err(refused)?;
+        loaded.warn_if_costly();
         self.0.store(loaded.into());
         tracing::info!(days_left = self.days_left(), "loaded a new TLS certificate");
         Ok(())
