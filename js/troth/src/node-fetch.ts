@@ -4,33 +4,42 @@
 import http from "node:http";
 import https from "node:https";
 import type { Socket } from "node:net";
-import { createSecureContext, rootCertificates } from "node:tls";
+import tls from "node:tls";
 
 /** What a reply may take apart from its body. It also covers the part of a body that waits to be read. */
 const FRAMING_BYTES_MAX = 512 << 10;
 /** So many bytes of a body earn one more of framing, since its chunks and TLS records each have some. */
 const BODY_BYTES_PER_FRAMING_BYTE = 16;
-/** An idle connection is closed before a server would close it. */
-const POOL = { keepAlive: true, timeout: 60_000 };
+const LOOPBACK = "localhost,.localhost,127.0.0.0-127.255.255.255,::1,[::1]";
 /** Clients share these, so that a program which makes many does not keep connections open for each. */
-const PLAIN_AGENT = new http.Agent(POOL);
-const PUBLIC_AGENT = new https.Agent(POOL);
+let [plainAgent, publicAgent]: [http.Agent?, https.Agent?] = [];
 /** What each socket has read since its latest request, and no body has accounted for. */
 const FRAMING = new WeakMap<Socket, { bytes: number }>();
 
-/** Returns as much of `fetch` as a client uses. It trusts the public authorities and `roots`, which are in PEM. */
+/** Node heeds `proxyEnv` from versions 22.21 and 24.5. An idle connection is closed before a server would close it. */
+function agentOptions() {
+  const no_proxy = [LOOPBACK, process.env.no_proxy || process.env.NO_PROXY].filter(Boolean).join();
+  return { keepAlive: true, timeout: 60_000, proxyEnv: { ...process.env, no_proxy } };
+}
+
+/** From version 22.15, Node also tells of the roots that `NODE_EXTRA_CA_CERTS` and `--use-system-ca` add. */
+function nodesRoots(): readonly string[] {
+  return (tls as { getCACertificates?(): string[] }).getCACertificates?.() ?? tls.rootCertificates;
+}
+
+/** Returns as much of `fetch` as a client uses. It trusts Node's authorities and `roots`, which are in PEM. */
 export function fetchTrusting(roots: string[]): typeof fetch {
-  const trust = roots.length > 0 && {
-    secureContext: createSecureContext({ ca: [...rootCertificates, ...roots], minVersion: "TLSv1.3" }),
-  };
-  const secure = trust ? new https.Agent({ ...POOL, ...trust }) : PUBLIC_AGENT;
+  plainAgent ??= new http.Agent(agentOptions());
+  publicAgent ??= new https.Agent(agentOptions());
+  const trust = roots.length > 0 && { secureContext: tls.createSecureContext({ ca: [...nodesRoots(), ...roots] }) };
+  const secure = trust ? new https.Agent({ ...agentOptions(), ...trust }) : publicAgent;
   return (url, init = {}) =>
     new Promise((resolve, reject) => {
       const headers = init.headers as Record<string, string> | undefined;
       const options = { method: init.method, headers, signal: init.signal ?? undefined };
       const request = /^https:/i.test(String(url))
         ? https.request(String(url), { ...options, agent: secure })
-        : http.request(String(url), { ...options, agent: PLAIN_AGENT });
+        : http.request(String(url), { ...options, agent: plainAgent });
       const noteBody = boundFraming(request);
       request.on("response", (reply) => {
         try {

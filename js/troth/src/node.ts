@@ -1,6 +1,7 @@
 import { readFile } from "node:fs/promises";
 import { homedir } from "node:os";
 import { join } from "node:path";
+import { Credentials } from "./credentials.js";
 import { LocalEngine } from "./engine.js";
 import { fileStorage } from "./files.js";
 import { fetchTrusting } from "./node-fetch.js";
@@ -17,12 +18,15 @@ export { fileStorage };
 export async function connect(network: string | object, options: Options = {}): Promise<Phone> {
   const instance = await sharedInstance(loadCore);
   const home = join(process.env.XDG_STATE_HOME || join(homedir(), ".local/state"), "troth-js");
-  const file: { tls_roots?: unknown } | null = parseNetwork(network);
-  const roots = Array.isArray(file?.tls_roots) ? file.tls_roots.map(String) : [];
-  const fetch = options.fetch ?? fetchTrusting(roots);
+  const credentials = new Credentials();
+  const file: { tls_roots?: unknown } = credentials.takeFromFile(parseNetwork(network));
+  const servers = options.servers?.map((url) => credentials.takeFrom(url));
+  const roots = Array.isArray(file.tls_roots) ? file.tls_roots.map(String) : [];
+  const fetch = credentials.addedTo(options.fetch ?? fetchTrusting(roots));
   const storage = options.storage ?? fileStorage(home);
-  return Phone.open(failingOnTrap(instance, new LocalEngine(instance, storage, fetch)), network, {
+  return Phone.open(failingOnTrap(instance, new LocalEngine(instance, storage, fetch)), file, {
     ...options,
+    servers,
     storage,
   });
 }
