@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useErrorBoundary, useLayoutEffect } from "preact/hooks";
 import { useCell } from "./cell";
+import { followed } from "./following";
 import { parseNumber } from "./money";
 import { DemoPanel } from "./parts/demo-panel";
 import { Icon } from "./parts/icon";
@@ -15,7 +16,7 @@ import { Charities, Charity, Funds } from "./views/browse";
 import { FundView } from "./views/fund";
 import { Gifts } from "./views/gifts";
 import { EntryHistory, FundHistory } from "./views/history";
-import { LazyStaffView, LazySummary } from "./views/lazy";
+import { LazyNews, LazyStaffView, LazySummary } from "./views/lazy";
 import { Invited, NetworkView, Welcome } from "./views/network";
 import { trouble } from "./words";
 
@@ -27,6 +28,7 @@ export function App({ problem }: { problem?: unknown }) {
   const isForeign = invitation && invitation.id !== trusted?.phone.network;
   const view = href(here, { network: "", from: "" });
   useLayoutEffect(() => void (invitation && !isForeign && location.replace(view)), [here]);
+  const follows = useCell(followed).length > 0;
   const shown = useCell(place);
   useLayoutEffect(() => scrollToPlace(shown), [shown]);
 
@@ -56,6 +58,11 @@ export function App({ problem }: { problem?: unknown }) {
             <Welcome problem={problem} />
           )}
         </Boundary>
+        {follows && (
+          <div aria-live="polite" class="newsstand">
+            <LazyNews />
+          </div>
+        )}
       </main>
       {trusted && <Tabs path={here.path} />}
     </>

@@ -4,17 +4,20 @@
 import { type RowChange, type Subscription, sql } from "troth";
 import { Cell } from "./cell";
 import { isIdle } from "./checked";
-import { type Entry, ofFund } from "./ledger";
-import { note } from "./lies";
+import { balanceOf, type Entry, ofFund } from "./ledger";
+import { note, witness } from "./lies";
 import { trusted } from "./trust";
 
 const FUNDS_MAX = 5;
 const TICK_MS = 1000;
 const RETRY_MS = 3000;
-const NO_NEWS = { added: 0, changed: 0, deleted: 0 };
+/** `cents` is what the entries have done to the balance. */
+const NO_NEWS = { added: 0, changed: 0, deleted: 0, cents: 0n };
 
 export interface Followed {
   fund: bigint;
+  /** It is asked for with the first news. */
+  name?: string;
   /** `news` counts what happened to entries above `seen`, up to `height`. */
   seen: bigint;
   height: bigint;
@@ -103,6 +106,7 @@ async function listen(one: Followed) {
       addNews(one, change);
       noteProgress();
       announce();
+      if (one.name === undefined) findName(one);
     }
   } catch (error) {
     if (signal.aborted) return;
@@ -117,6 +121,20 @@ async function listen(one: Followed) {
   }
 }
 
+/** The news does not wait for it. After a failure, the next news asks again. */
+async function findName(one: Followed) {
+  one.name = "";
+  const asking = trusted.phone.query<{ name: string }>(sql`SELECT name FROM funds WHERE id = ${one.fund}`);
+  one.name = await witness(asking).then(
+    ({ rows }) => rows[0]?.name ?? "",
+    () => undefined,
+  );
+  announce();
+}
+
+const effectOf = (rows: readonly Entry[]) =>
+  balanceOf(rows.map(({ kind, amount }) => ({ kind, count: 1n, sum: amount })));
+
 function addNews(one: Followed, { height, added, removed }: RowChange<Entry>) {
   const removedIds = new Set(removed.map(({ id }) => id));
   const changed = added.filter(({ id }) => removedIds.has(id)).length;
@@ -126,5 +144,6 @@ function addNews(one: Followed, { height, added, removed }: RowChange<Entry>) {
     added: one.news.added + added.length - changed,
     changed: one.news.changed + changed,
     deleted: one.news.deleted + removed.length - changed,
+    cents: one.news.cents + effectOf(added) - effectOf(removed),
   };
 }

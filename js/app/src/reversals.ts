@@ -2,7 +2,7 @@
 // `reverses`. Without them only its memo does.
 
 import { type Sql, sql } from "troth";
-import type { Ask } from "./checked";
+import type { Ask, AskAsOf } from "./checked";
 import { type Filter, fromFirstDay, isWithinDates } from "./filter";
 import { countOf, type Entry, entriesNumbered, inBatches, type Total, totals } from "./ledger";
 import { parseNumber } from "./money";
@@ -11,7 +11,7 @@ export const MEMO_PREFIX = "Reversal of entry ";
 
 export const reversalMemo = (id: bigint) => `${MEMO_PREFIX}${id}`;
 
-export const countReversals = async (ask: Ask, where: Sql) => countOf(await totals(ask, sql`${where} AND amount < 0`));
+export const reversalTotals = (ask: Ask, where: Sql) => totals(ask, sql`${where} AND amount < 0`);
 
 export function namedId({ reverses, memo }: Entry): bigint | undefined {
   if (reverses !== undefined) return reverses ?? undefined;
@@ -52,6 +52,15 @@ export async function reversalsOf(ask: Ask, rows: Entry[]): Promise<Map<bigint, 
   );
 }
 
+/** A reversal may have been drafted offline. This fits it to its entry as that is now, unless it would no longer cancel that. */
+export async function completeReversal(ask: AskAsOf, reversal: Entry): Promise<Entry | undefined> {
+  const [entry] = await ask<Entry>(() => sql`SELECT * FROM entries WHERE id = ${namedId(reversal) ?? null}`);
+  if (!entry || !cancels(reversal, entry)) return undefined;
+  const { party, category, country } = entry;
+  const link = entry.reverses === undefined ? {} : { reverses: entry.id, reversed_at: entry.at };
+  return { ...reversal, party, category, country, ...link };
+}
+
 /** What to sign after a reversal, so that no other phone's cancels the same entry. Closed books have that rule themselves. */
 export function soleReversal(entry: Entry): Sql[] {
   const { fund, kind, amount, memo, reverses } = entry;
@@ -65,7 +74,7 @@ export type Dated = Entry & { entryAt: Date };
 
 /** No index has the date of a reversal's entry, so this reads all the reversals, if there are at most `rowsMax`. */
 export async function datedReversals(ask: Ask, where: Sql, rowsMax: number): Promise<Dated[] | "too many"> {
-  const count = await countReversals(ask, where);
+  const count = countOf(await reversalTotals(ask, where));
   if (!count) return [];
   if (count > rowsMax) return "too many";
   const reversals = await ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE ${where} AND amount < 0`);

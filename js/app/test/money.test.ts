@@ -13,6 +13,13 @@ test("an amount is read as people write it, or not at all", () => {
     "12,5": 1250n,
     "1,250": 125_000n,
     " 1,250,000.50 ": 125_000_050n,
+    "12,34,567": 123_456_700n,
+    "1,23,45,678.9": 1_234_567_890n,
+    "١٬٢٥٠٫٥٠": 125_050n,
+    "۱۹۰": 19_000n,
+    "१,२३,४५६": 12_345_600n,
+    "２５．００": 2500n,
+    "𝟡𝟘": 9000n,
   };
   for (const [text, cents] of Object.entries(read)) expect(parseMoney(text), text).toBe(cents);
   for (const text of [
@@ -24,6 +31,10 @@ test("an amount is read as people write it, or not at all", () => {
     "1.250",
     "0,250",
     "1,25,0",
+    "12,34,56",
+    "12,34,567,89",
+    "1,23,4567",
+    "5²",
     "1e3",
     "0x10",
     "1.25,50",

@@ -49,7 +49,8 @@ test("a charity authorises a new phone, whose payments are then saved or refused
   await look(charity, "authorise");
   await sql(await charity.locator("pre", { hasText: "GRANT KEY" }).innerText(), 22);
   await charity.close();
-  await expect(page.getByText("This phone writes for charity 22, as Ana O'Neill.")).toBeVisible();
+  await expect(page.getByText("This phone writes for charity 22, as Ana O'Neill. It may use up to 50%")).toBeVisible();
+  expect(await sql(`SELECT privileges FROM troth_key_scopes WHERE key = '\\x${key}'`)).toEqual(["INSERT ON entries"]);
 
   await press(page, "Record a payment");
   await page.getByLabel("Amount").fill("1250.505");

@@ -1,5 +1,5 @@
-import { useState } from "preact/hooks";
-import { monthFields } from "../filter";
+import { useLayoutEffect, useState } from "preact/hooks";
+import { monthFields, parseDay } from "../filter";
 import { sumOf, type Total } from "../ledger";
 import { money } from "../money";
 import type { Dated } from "../reversals";
@@ -33,6 +33,11 @@ export function Chart({ booked, reversed, now, view, onSearch }: Props) {
   const home = used.findLast((month) => month <= now) ?? used[0] ?? now;
   const [last = home, setLast] = useState<number>();
   const first = last - MONTHS + 1;
+  const lastDay = view.query.get("until") || view.query.get("since") || "";
+  useLayoutEffect(() => {
+    const month = monthOf(parseDay(lastDay) ?? new Date(Number.NaN));
+    if (month < first || (month > last && used.includes(month))) setLast(month);
+  }, [lastDay]);
   const [earlier, later] = [used.findLast((month) => month < first), used.find((month) => month > last)];
 
   const months = Array.from({ length: MONTHS }, (_, n) => {
@@ -116,6 +121,9 @@ export function Chart({ booked, reversed, now, view, onSearch }: Props) {
           </button>
         )}
       </p>
+      {["kind", "over", "upto"].some((field) => view.query.get(field)) && (
+        <p class="quiet small">The chart shows entries of every kind and amount, whatever the filter.</p>
+      )}
       <details>
         <summary>These months as a table</summary>
         <table>

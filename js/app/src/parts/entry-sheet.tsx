@@ -2,12 +2,12 @@ import type { ComponentChildren } from "preact";
 import { useId, useMemo, useState } from "preact/hooks";
 import { allCountries, countryName } from "../countries";
 import type { Draft, Fields } from "../draft";
-import { type Fund, fundName, type Kind } from "../ledger";
+import { type Entry, type Fund, fundName, type Kind } from "../ledger";
 import { estimatedTime } from "../ledger-time";
 import { money } from "../money";
 import type { Choices, Name } from "../names";
-import { dateWarning, paidTo, parseEntry } from "../staff/entry";
-import { PARTY, type Payee, payeesLike, payeesOf } from "../staff/party";
+import { paidTo, parseEntry, warningsAbout } from "../staff/entry";
+import { PARTY, type Payee, payeeAsTyped, payeesLike, payeesOf } from "../staff/party";
 import { kept, type Recording, type Staff } from "../staff/store";
 import { day, iso } from "../words";
 import { Field, Form } from "./form";
@@ -41,7 +41,9 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRest
   const fund = funds.find(({ id }) => id === entry?.fund);
   const nameOf = (names: Name[] = [], sought?: bigint) => names.find(({ id }) => id === sought)?.name;
   const payee = kind === "payment" ? nameOf(choices?.payees, entry?.party) : undefined;
-  const warning = entry && dateWarning(entry.at);
+  const warnings = reviewed ? warningsAbout(reviewed, staff) : [];
+  // The form reads its draft only when it is made, so it is made anew for a payee that was chosen in the review.
+  const [choicesMade, setChoicesMade] = useState(0);
 
   function review(fields: Fields) {
     // The id stays in the draft until that is edited, so tabs that review the same draft record the same entry.
@@ -49,6 +51,11 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRest
     draft.set({ ...fields, row: `${recording.entry.id}` });
     const alike = kind === "payment" ? payeesLike(fields.party ?? "", staff) : [];
     setReviewed({ ...recording, alike: alike.filter(({ id }) => id !== recording.entry.party) });
+  }
+  function payInstead(entry: Entry, other: Payee) {
+    draft.set({ ...draft.value, party: payeeAsTyped(other, staff) });
+    setChoicesMade(choicesMade + 1);
+    setReviewed(paidTo(entry, other));
   }
   return (
     <Sheet title={entry ? `Is this ${kind} right?` : `Record a ${kind}`} onClose={onClose}>
@@ -62,7 +69,7 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRest
         </p>
       )}
       <div hidden={!!entry}>
-        <Form key={onRestart ? "resumed" : "empty"} class="stack" draft={draft} keepsDraft onSubmit={review}>
+        <Form key={`${!!onRestart} ${choicesMade}`} class="stack" draft={draft} keepsDraft onSubmit={review}>
           {onRestart && (
             <p class="notice">
               <span>
@@ -119,26 +126,21 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRest
               <div class="stack">
                 <b>Did you mean a payee that your charity already has?</b>
                 {alike.map((other) => (
-                  <button
-                    key={`${other.id}`}
-                    type="button"
-                    disabled={busy}
-                    onClick={() => setReviewed(paidTo(entry, other))}
-                  >
+                  <button key={`${other.id}`} type="button" disabled={busy} onClick={() => payInstead(entry, other)}>
                     Pay <bdi>{other.name}</bdi> instead
                   </button>
                 ))}
               </div>
             </div>
           )}
-          {warning && (
-            <p class="notice" role="alert">
+          {warnings.map(([field, why]) => (
+            <p key={field} class="notice" role="alert">
               <Icon name="warning" />
               <span>
-                <b>Check the date.</b> {warning}
+                <b>Check the {field}.</b> {why}
               </span>
             </p>
-          )}
+          ))}
           {problem}
           <div class="buttons">
             <button type="button" disabled={busy} onClick={() => setReviewed(undefined)}>
@@ -151,7 +153,7 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRest
               aria-disabled={busy}
               onClick={() => onRecord({ entry, newPayee })}
             >
-              {busy ? "Recording…" : warning ? "Record it anyway" : "Record it"}
+              {busy ? "Recording…" : warnings.length ? "Record it anyway" : "Record it"}
             </button>
           </div>
           {/* This takes the place of Review, so that a second tap there does nothing, however late it comes. */}

@@ -1,20 +1,17 @@
 import { useCell } from "../cell";
 import { download } from "../download";
-import { followed } from "../following";
 import { fork, lies } from "../lies";
 import { href, parseRoute, route } from "../route";
 import { isRefused } from "../staff/outbox";
 import { kept } from "../staff/store";
 import { moved, successor, trusted } from "../trust";
 import { count } from "../words";
-import { FundNews } from "./follow";
 import { Icon } from "./icon";
 
 export function Notices() {
   const [caught, evidence, next] = [useCell(lies), useCell(fork)?.evidence, useCell(successor)];
   const [hasMoved, { path }] = [useCell(moved), useCell(route)];
   const refused = useCell(kept)?.slips.filter(isRefused).length ?? 0;
-  const funds = useCell(followed);
   return (
     <>
       <div role="alert" class="alerts">
@@ -65,9 +62,6 @@ export function Notices() {
             </div>
           </div>
         )}
-        {funds.map((one) => (
-          <FundNews key={`${one.fund}`} {...one} />
-        ))}
       </div>
       {hasMoved && path !== "/network" && (
         <p class="notice">

@@ -1,14 +1,16 @@
 import { useLayoutEffect, useState } from "preact/hooks";
 import { Cell, useCell } from "../cell";
-import { type Draft, draftOf } from "../draft";
+import { type Draft, draftOf, type Fields } from "../draft";
 import { parseDay } from "../filter";
 import type { Kind } from "../ledger";
-import { send } from "../staff/outbox";
+import { fieldsOf } from "../staff/entry";
+import { isRefused, send } from "../staff/outbox";
 import { PARTY } from "../staff/party";
-import { addSlip, kept, type Recording, type Staff } from "../staff/store";
+import { addSlip, discardSlip, kept, type Recording, type Slip, type Staff } from "../staff/store";
 import { trusted } from "../trust";
 import { day, trouble } from "../words";
 import { EntrySheet } from "./entry-sheet";
+import { Undo } from "./undo";
 
 const KINDS = ["donation", "payment"] as const;
 
@@ -17,6 +19,21 @@ const KINDS = ["donation", "payment"] as const;
  * This outlives the sheet and the view, since either may be closed in that time.
  */
 const recording = new Cell<{ busy?: boolean; error?: unknown }>({});
+
+/** It is set to have the form for this kind opened. */
+const reopened = new Cell<Kind | undefined>(undefined);
+
+/** Moves a refused entry back into the form. The draft is written first, so that a page which closes loses nothing. */
+export async function amend(slip: Slip, staff: Staff) {
+  const { kind } = slip.entry;
+  const draft = entryDraft(kind);
+  if (isUnfinished(draft)) throw new Error(`first finish the unfinished ${kind}, or throw it away`);
+  draft.set(fieldsOf(slip, staff));
+  const stored = await discardSlip(slip);
+  // Another tab may have sent it again meanwhile.
+  if (stored && !isRefused(stored) && stored.progress.status !== "draft") draft.set(undefined);
+  else reopened.set(kind);
+}
 
 /** Begins and records entries. It stays on the page while the phone may not write, so that no typed text is lost. */
 export function Recorder({ staff }: { staff: Staff }) {
@@ -33,6 +50,12 @@ export function Recorder({ staff }: { staff: Staff }) {
     draft?.addEventListener("taken", close);
     return () => draft?.removeEventListener("taken", close);
   }, [kind]);
+
+  useLayoutEffect(() => {
+    const reopen = () => reopened.value && begin(reopened.value);
+    reopened.addEventListener("change", reopen);
+    return () => reopened.removeEventListener("change", reopen);
+  }, []);
 
   async function record({ entry, newPayee }: Recording) {
     if (recording.value.busy) return;
@@ -102,7 +125,14 @@ export function Recorder({ staff }: { staff: Staff }) {
 function Unfinished({ kind, onContinue }: { kind: Kind; onContinue?(kind: Kind): void }) {
   const draft = entryDraft(kind);
   const { amount, date, party, memo } = useCell(draft) ?? {};
-  if (!isUnfinished(draft)) return null;
+  const [thrown, setThrown] = useState<Fields>();
+  const swap = (fields?: Fields) => {
+    setThrown(draft.value);
+    draft.set(fields);
+  };
+  if (!isUnfinished(draft)) {
+    return thrown && <Undo what={`The unfinished ${kind} was thrown away.`} onUndo={() => swap(thrown)} />;
+  }
   const at = parseDay(date ?? "");
   return (
     <div class="card stack unfinished">
@@ -114,7 +144,7 @@ function Unfinished({ kind, onContinue }: { kind: Kind; onContinue?(kind: Kind):
         <bdi>{memo}</bdi>
       </div>
       <div class="buttons">
-        <button type="button" onClick={() => draft.set(undefined)}>
+        <button type="button" onClick={() => swap(undefined)}>
           Throw it away
         </button>
         {onContinue && (

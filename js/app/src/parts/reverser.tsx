@@ -11,25 +11,26 @@ import { useAction } from "./form";
 import { Sheet } from "./sheet";
 
 /** Lets the staff of an entry's charity reverse it. Nobody else sees it. */
-export function Reverser({ entry }: { entry: Entry }) {
+export function Reverser({ entry, isInList }: { entry: Entry; isInList?: boolean }) {
   const { staff, slips = [] } = useCell(kept) ?? {};
   // Its id is drawn when the sheet opens, so a second tap stores nothing more.
   const [reversal, setReversal] = useState<Entry>();
   const { run, busy, problem } = useAction();
   if (staff?.grant?.revoked !== false || staff.grant.charity !== entry.charity) return null;
   if (slips.some((slip) => slip.entry.memo === reversalMemo(entry.id) && !isRefused(slip))) {
-    return <a href="#/staff">This phone has recorded a reversal of it</a>;
+    return isInList ? null : <a href="#/staff">This phone has recorded a reversal of it</a>;
   }
 
   const record = async (reversal: Entry) => {
     await addSlip(staff.key, { entry: reversal });
+    setReversal(undefined);
     send();
     location.hash = "#/staff";
   };
   return (
     <>
-      <button type="button" class="wide" onClick={() => setReversal(reversalOf(entry))}>
-        Reverse this {entry.kind}
+      <button type="button" class={isInList ? "pill" : "wide"} onClick={() => setReversal(reversalOf(entry))}>
+        {isInList ? "Reverse" : `Reverse this ${entry.kind}`}
       </button>
       {reversal && (
         <Sheet title={`Reverse this ${entry.kind}?`} onClose={() => setReversal(undefined)}>

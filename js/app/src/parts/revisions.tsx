@@ -7,7 +7,10 @@ import { Icon } from "./icon";
 
 export const Tag = ({ mark }: { mark: Mark }) => <b class={`tag small ${mark.toLowerCase()}`}>{mark}</b>;
 
-/** What was changed, deleted or back-dated. It stands above the figures, and no filter hides it. */
+/**
+ * What was changed, deleted or back-dated. It stands above the figures, and no filter hides it.
+ * If entries were only back-dated, which is usual, their list is folded.
+ */
 export function RevisionList(props: Revisions & { onMore(): void; onSearch(): void }) {
   const { newest, hasMore, hasRewrites, hasAllArrivals, onMore, onSearch } = props;
   const unsearched = !hasAllArrivals && (
@@ -21,10 +24,12 @@ export function RevisionList(props: Revisions & { onMore(): void; onSearch(): vo
   );
   if (!newest.length) return unsearched || <p class="quiet small">No entry was changed, deleted or back-dated.</p>;
   return (
-    <section class="card revisions">
-      <h2>
-        <Icon name="warning" /> {hasRewrites ? "These books were revised" : "Entries were back-dated"}
-      </h2>
+    <details class="card revisions" open={hasRewrites || !hasAllArrivals}>
+      <summary>
+        <h2>
+          <Icon name="warning" /> {hasRewrites ? "These books were revised" : "Entries were back-dated"}
+        </h2>
+      </summary>
       <ul class="rows">
         {newest.map((revision) => (
           <li key={`${revision.version} ${revision.entry.id} ${revision.after?.id}`}>
@@ -41,7 +46,7 @@ export function RevisionList(props: Revisions & { onMore(): void; onSearch(): vo
           More revisions
         </button>
       )}
-    </section>
+    </details>
   );
 }
 

@@ -11,7 +11,10 @@ import { discardSlip, kept, resendSlip, restoreSlip, type Slip, type Staff } fro
 import { day, trouble } from "../words";
 import { useAction } from "./form";
 import { FundLabel } from "./fund-label";
+import { amend } from "./recorder";
+import { Reverser } from "./reverser";
 import { EntryLine } from "./statement";
+import { Undo } from "./undo";
 
 const SAVED_SHOWN = 20;
 
@@ -52,6 +55,11 @@ export function Slips({ shown, showMore, staff, present, reversals, balances }: 
   const [discarded, setDiscarded] = useState<Slip>();
   const fundOf = ({ fund, charity }: Entry) =>
     staff.funds.find(({ id }) => id === fund) ?? { id: fund, charity, name: "" };
+  async function restore(slip: Slip) {
+    await restoreSlip(slip);
+    setDiscarded(undefined);
+    send();
+  }
   const canUndo = discarded && !shown.some(({ row }) => row === discarded.row);
   return (
     <>
@@ -69,6 +77,9 @@ export function Slips({ shown, showMore, staff, present, reversals, balances }: 
                 <p class="quiet small">{day(entry.at)}</p>
                 <FundLabel fund={fundOf(entry)} />
                 <Status slip={slip} now={now} balance={balances?.get(entry.fund)} onDiscarded={setDiscarded} />
+                {isSaved(slip) && now !== null && entry.amount > 0n && !reversals?.has(entry.id) && (
+                  <Reverser entry={entry} isInList />
+                )}
               </li>
             );
           })}
@@ -79,27 +90,13 @@ export function Slips({ shown, showMore, staff, present, reversals, balances }: 
           </button>
         )}
       </section>
-      {canUndo && <Undo slip={discarded} onUndone={() => setDiscarded(undefined)} />}
+      {canUndo && (
+        <Undo
+          what={`The ${discarded.entry.kind} of ${money(discarded.entry.amount)} was discarded.`}
+          onUndo={() => restore(discarded)}
+        />
+      )}
     </>
-  );
-}
-
-function Undo({ slip, onUndone }: { slip: Slip; onUndone(): void }) {
-  const { run, problem } = useAction();
-  async function undo() {
-    await restoreSlip(slip);
-    onUndone();
-    send();
-  }
-  return (
-    <div class="card undo small" role="status">
-      <div>
-        The {slip.entry.kind} of {money(slip.entry.amount)} was discarded. {problem}
-      </div>
-      <button type="button" class="pill" onClick={() => run(undo)}>
-        Undo
-      </button>
-    </div>
   );
 }
 
@@ -110,7 +107,8 @@ function Status(props: { slip: Slip; now?: Entry | null; balance?: bigint; onDis
   const { run, problem } = useAction();
   const tag = tagOf(slip, now);
   const staff = useCell(kept)?.staff;
-  const { words, resend } = progress.status === "refused" ? refusalOf(progress, slip.entry) : {};
+  const { words, resend } = progress.status === "refused" ? refusalOf(progress, slip.entry, balance) : {};
+  const mayRecord = staff?.grant?.revoked === false && staff.grant.charity === slip.entry.charity;
   return (
     <>
       <div class="status small">
@@ -142,7 +140,7 @@ function Status(props: { slip: Slip; now?: Entry | null; balance?: bigint; onDis
           <bdi>{progress.reason}</bdi>
         </details>
       )}
-      {resend && staff?.grant?.revoked === false && staff.grant.charity === slip.entry.charity && (
+      {resend && mayRecord && (
         <button
           type="button"
           class="pill"
@@ -153,6 +151,11 @@ function Status(props: { slip: Slip; now?: Entry | null; balance?: bigint; onDis
           }
         >
           {resend === "today" ? "Send again, dated today" : "Send again"}
+        </button>
+      )}
+      {progress.status === "refused" && mayRecord && slip.entry.amount > 0n && (
+        <button type="button" class="pill" onClick={() => run(() => amend(slip, staff))}>
+          Edit
         </button>
       )}
       {(progress.status === "draft" || progress.status === "refused") && (

@@ -1,18 +1,19 @@
 import { useState } from "preact/hooks";
-import type { Sql } from "troth";
+import { type Sql, sql } from "troth";
 import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
+import { elapsedMs } from "../clock";
 import { draftOf, type Fields } from "../draft";
 import { condition, FIELDS, type Filter, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
 import { type EntryNames, type Naming, withCharityNames, withNames } from "../names";
 import { useLimit } from "../place";
 import {
-  countReversals,
   type Dated,
   datedReversals,
   partedBy,
   reversalsOf,
+  reversalTotals,
   strayReversals,
   withStrays,
 } from "../reversals";
@@ -32,6 +33,8 @@ const PAGE_ROWS = 25;
 const FIRST_REVISIONS = 3;
 /** A search that no summary shortens reads more rows than this only if the reader asks for it. */
 const UNASKED_ROWS_MAX = 512;
+/** However busy a followed fund is, its page is asked for no more often than this. */
+const CATCH_UP_MS = 3000;
 
 type Strays = Promise<Dated[] | "too many">;
 
@@ -67,15 +70,16 @@ export function useStatement<Above>(
   const [revisionLimit, setRevisionLimit] = useLimit("revisions", FIRST_REVISIONS);
   const [totalled, setTotalled] = useState("");
   const [searched, setSearched] = useState("");
+  const [newsHeight, setNewsHeight] = useState(0n);
   const [rowsMax, searchAll] = [searched === name ? Infinity : UNASKED_ROWS_MAX, () => setSearched(name)];
   const wantsTotals = isRead && (of === "donor" || isCheapToTotal(filter) || totalled === subject);
 
   async function askList(ask: Ask, filter: Filter, strays: Strays): Promise<List> {
     const own = condition(scope, filter);
-    let all = await ledger.entries(ask, own, ordering(filter), limit + 1);
+    let all = await firstEntries(ask, own, filter, limit + 1);
     // Closed books have no strays, so their lists do not wait for that search.
     const widened = all[0]?.reverses === undefined ? withStrays(own, await strays, filter) : own;
-    if (widened !== own) all = await ledger.entries(ask, widened, ordering(filter), limit + 1);
+    if (widened !== own) all = await firstEntries(ask, widened, filter, limit + 1);
     const [rows, hasMore] = [all.slice(0, limit), all.length > limit];
     const fundIds = of === "donor" ? rows.map(({ fund }) => fund) : [];
     const [named, reversals, funds] = await Promise.all([
@@ -85,10 +89,11 @@ export function useStatement<Above>(
     ]);
     return { rows: named, hasMore, reversals, funds };
   }
-  async function askSums(ask: Ask, where: Sql, filter: Filter, strays: Strays): Promise<Sums> {
+  async function askSums(ask: Ask, where: Sql, filter: Filter, strays: Strays, reversed?: Strays): Promise<Sums> {
     const [totals, reversals, parted] = await Promise.all([
       ledger.totals(ask, where),
-      of === "donor" ? countReversals(ask, where) : 0n,
+      // Most funds have no reversal, and are spared this statement.
+      Promise.resolve(reversed).then((all) => (all?.length === 0 ? [] : reversalTotals(ask, where))),
       partedBy(ask, scope, strays, filter, rowsMax),
     ]);
     return { totals, reversals, parted };
@@ -115,14 +120,15 @@ export function useStatement<Above>(
       if (!askAbove && !where) return value;
       const strays: Strays = where && of === "donor" ? strayReversals(ask, where, rowsMax) : Promise.resolve([]);
       const list = isRead ? askList(ask, filter, strays) : undefined;
-      const sums = where && wantsTotals ? askSums(ask, where, filter, strays) : undefined;
+      const reversed = of === "fund" ? datedReversals(ask, scope, rowsMax) : undefined;
+      const sums = where && wantsTotals ? askSums(ask, where, filter, strays, reversed) : undefined;
       const past = revisions(ask, scope, revisionLimit, rowsMax);
       const parts = [
         value.above && completeAbove?.(ask, value.above).then((above) => add({ above })),
         list?.then((list) => add({ list })),
         sums?.then((sums) => add({ sums })),
         past.then((past) => add({ past })),
-        of === "fund" && datedReversals(ask, scope, rowsMax).then((reversed) => add({ reversed })),
+        reversed?.then((reversed) => add({ reversed })),
         Promise.all([list, past]).then(async ([list, past]) =>
           add({ marks: await marks(ask, list?.rows ?? [], past) }),
         ),
@@ -133,9 +139,17 @@ export function useStatement<Above>(
       return value;
     },
     name,
-    JSON.stringify([asked, limit, wantsTotals, revisionLimit, rowsMax]),
+    JSON.stringify([asked, limit, wantsTotals, revisionLimit, rowsMax, `${newsHeight}`]),
     of === "donor",
   );
+
+  /** Asks again soon if the answer is from before `height`, unless that is under way. It returns what calls that off. */
+  function catchUp(height: bigint) {
+    const { askedMs = 0, warrants: [first] = [] } = checked.answer ?? {};
+    if (!first || checked.isPartial || first.asOf >= height || first.asOf < newsHeight) return;
+    const timer = setTimeout(() => setNewsHeight(height), askedMs + CATCH_UP_MS - elapsedMs());
+    return () => clearTimeout(timer);
+  }
 
   // Until the answer for a new filter has come, only what stands above the statement stays on the screen.
   const isAsAsked = checked.answer?.value.asked === asked;
@@ -186,7 +200,25 @@ export function useStatement<Above>(
       )}
     </section>
   );
-  return { element, revised, isRead, searchAll, checked: { ...checked, isPartial: checked.isPartial || !isAsAsked } };
+  return {
+    element,
+    revised,
+    isRead,
+    searchAll,
+    catchUp,
+    checked: { ...checked, isPartial: checked.isPartial || !isAsAsked },
+  };
+}
+
+/** No index is in order of size. So the largest are merged from the greatest amounts and the least, which are reversals. */
+async function firstEntries(ask: Ask, where: Sql, filter: Filter, limit: number) {
+  const asking = ledger.entries(ask, where, ordering(filter), limit);
+  if (filter.order !== "largest") return asking;
+  const reversals = ledger.entries(ask, sql`${where} AND entries.amount < 0`, sql`entries.amount`, limit);
+  const [greatest, least] = await Promise.all([asking, reversals]);
+  const size = ({ amount }: ledger.Entry) => (amount < 0n ? -amount : amount);
+  const all = [...greatest.filter(({ amount }) => amount >= 0n), ...least];
+  return all.sort((a, b) => Number(size(b) - size(a))).slice(0, limit);
 }
 
 function NoEntries({ past }: { past?: Revisions }) {
@@ -253,7 +285,7 @@ export function EntryLine({
       <span class="what">
         <bdi class="memo">{memo.trim() || noun}</bdi>
         <span class="quiet small">
-          {amount < 0n ? `Reversed ${kind}` : noun}
+          {amount < 0n ? `Reversal of a ${kind}` : noun}
           {payee ? <Named lead=" to " {...payee} /> : about}
           {category && <Named lead=" · " {...category} />}
         </span>

@@ -5,8 +5,8 @@ import { count } from "../words";
 
 export interface Sums {
   totals: Total[];
-  /** How many of a donor's entries take a gift back, and so must not be counted as gifts. */
-  reversals: bigint;
+  /** Those of the entries that take another back, and so must not be counted as gifts or payments. */
+  reversals: Total[];
   parted: Parted | "too many";
 }
 
@@ -17,10 +17,15 @@ const WORDS = { fund: { donation: "in", payment: "out" }, donor: { donation: "gi
 
 export function Totals({ totals, reversals: listed, parted, of }: Props) {
   const unlisted = parted === "too many" ? [] : parted.unlisted;
-  const [rows, reversals] = [countOf([...totals, ...unlisted]), listed + countOf(unlisted)];
+  const [rows, reversals] = [countOf([...totals, ...unlisted]), countOf([...listed, ...unlisted])];
+  const originals = (kind: string) => {
+    const countIn = (some: Total[]) => countOf(some.filter((total) => total.kind === kind));
+    return count(countIn(totals) - countIn(listed), kind);
+  };
+  const ofFund = reversals ? totals.map(({ kind }) => originals(kind)).join(", ") : count(rows, "entry", "entries");
   return (
     <>
-      <span>{of === "donor" ? count(rows - reversals, "gift") : count(rows, "entry", "entries")}</span>
+      <span>{of === "donor" ? count(rows - reversals, "gift") : ofFund}</span>
       {reversals > 0n && <span> {count(reversals, "reversal")}</span>}
       {totals.map(({ kind, sum }) => (
         <span key={kind}>

@@ -4,10 +4,10 @@ import type { Fields } from "../draft";
 import { parseDay } from "../filter";
 import type { Entry, Kind } from "../ledger";
 import { estimatedTime, provenTime } from "../ledger-time";
-import { parseMoney, parseNumber } from "../money";
+import { decimal, parseMoney, parseNumber, withLatinDigits } from "../money";
 import { reversalMemo } from "../reversals";
-import { count, DAY_MS, day } from "../words";
-import { type Payee, parseParty } from "./party";
+import { count, DAY_MS, day, iso } from "../words";
+import { type Payee, parseParty, payeeAsTyped, payeesOf } from "./party";
 import { newPayeeId } from "./payee-names";
 import type { Recording, Staff } from "./store";
 
@@ -19,6 +19,10 @@ const USUAL_DAYS_AHEAD = 1;
 /** Less than a month, so that a slip in the month is noticed. */
 const USUAL_DAYS_BEHIND = 27;
 const USUAL_DAYS_OFFLINE = 27;
+/** A thousand million, which is large in any currency. */
+const USUAL_CENTS_MAX = 100_000_000_000n;
+/** Nine to fourteen digits, however they are spaced. The numbers that the app draws for payees have fifteen. */
+const TELEPHONE = /(?<!\d)\d(?:[ ().-]*\d){8,13}(?!\d)/;
 const HOUR_MS = 3_600_000;
 /** After so many hours, which is 114 years, the ids start again from the least. */
 const HOURS_IN_IDS = 1_000_000n;
@@ -57,6 +61,21 @@ export function parseEntry(kind: Kind, fields: Fields, staff: Staff): Recording 
   });
 }
 
+/** The fields from which `parseEntry` would make this again. */
+export function fieldsOf({ entry, newPayee }: Recording, staff: Staff): Fields {
+  const { fund, kind, amount, at, party, category = 0n, country = 0n, memo } = entry;
+  const payee = kind === "payment" ? payeesOf(staff).find(({ id }) => id === party) : undefined;
+  return {
+    fund: `${fund}`,
+    amount: decimal(amount),
+    date: iso(at).slice(0, 10),
+    party: newPayee ?? (payee ? payeeAsTyped(payee, staff) : `${party || ""}`),
+    category: `${category}`,
+    country: `${country}`,
+    memo,
+  };
+}
+
 export function paidTo(entry: Entry, { id, name, isNew }: Payee): Recording {
   return { entry: { ...entry, party: id }, newPayee: isNew ? name : undefined };
 }
@@ -75,8 +94,26 @@ export function reversalOf(entry: Entry): Entry {
   return entry.reverses === undefined ? reversal : { ...reversal, reverses: id, reversed_at: entry.at };
 }
 
+/** What to check before this is recorded, each as the field and the reason. */
+export function warningsAbout(recording: Recording, staff: Staff): [field: string, why: string][] {
+  const { amount, at } = recording.entry;
+  const reasons = {
+    amount: amount >= USUAL_CENTS_MAX && "It is unusually large.",
+    date: dateWarning(at),
+    payee: payeeWarning(recording, staff),
+  };
+  return Object.entries(reasons).flatMap(([field, why]) => (why ? [[field, why]] : []));
+}
+
+function payeeWarning({ entry: { kind, party }, newPayee }: Recording, staff: Staff): string | undefined {
+  if (kind !== "payment" || !party || payeesOf(staff).some(({ id }) => id === party)) return undefined;
+  if (TELEPHONE.test(withLatinDigits(newPayee ?? `${party}`)))
+    return "This looks like a telephone number, and anyone could read it.";
+  return staff.choices && !newPayee ? `This phone knows no payee of your charity with the number ${party}.` : undefined;
+}
+
 /** A wrong clock would agree with the date that it gave, so the estimate counts only for a few weeks after a proof. */
-export function dateWarning(at: Date): string | undefined {
+function dateWarning(at: Date): string | undefined {
   const proven = provenTime();
   if (!proven) return "This phone has not yet seen the ledger's date, and its own clock may be wrong.";
   const days = Math.floor(+at / DAY_MS) - Math.floor(+proven / DAY_MS);

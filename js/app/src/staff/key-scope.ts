@@ -23,6 +23,14 @@ export async function keyScopeOf(ask: Ask, publicKey: string): Promise<KeyScope 
   return scope;
 }
 
+/** The end of a `GRANT KEY` that allows what this app writes, and no more. */
+export async function recordingScope(): Promise<string> {
+  const [hasScopes, hasPayees] = await Promise.all(
+    ["troth_key_scopes", "payees"].map((name) => trusted.phone.hasTable(name)),
+  );
+  return hasScopes ? ` FOR INSERT ON entries${hasPayees ? ", payees" : ""}` : "";
+}
+
 /** When the key expired, if it has by `now`. That must be the ledger's time, since a phone's clock may be wrong. */
 export function expiredAt(scope: KeyScope | undefined, now: Date): Date | undefined {
   return scope?.valid_until && scope.valid_until <= now ? scope.valid_until : undefined;
@@ -34,7 +42,7 @@ export function limitsInWords({ privileges, valid_until, quota_percent }: KeySco
   const limits = [
     !mayRecord && "But the key is not allowed to record entries.",
     valid_until && `The key expires on ${moment(valid_until)}.`,
-    quota_percent !== null && `Its writes are refused while it has used ${quota_percent}% of the charity's storage.`,
+    quota_percent !== null && `It may use up to ${quota_percent}% of the charity's storage.`,
   ];
   return limits.filter(Boolean).join(" ");
 }

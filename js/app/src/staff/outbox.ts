@@ -11,7 +11,7 @@ import { Cell } from "../cell";
 import { type Entry, grantOf, insertion, payeeInsertion } from "../ledger";
 import { witness } from "../lies";
 import { presentPayees } from "../names";
-import { soleReversal } from "../reversals";
+import { completeReversal, soleReversal } from "../reversals";
 import { trusted } from "../trust";
 import { called, newPayeeId } from "./payee-names";
 import { kept, type Move, moveSlip, type Progress, read, type Slip, type Staff } from "./store";
@@ -67,7 +67,12 @@ async function sign(slip: Slip, staff?: Staff): Promise<Move> {
     return { progress: { status: "refused", reason, code: "key_revoked" } };
   }
   try {
-    const { entry, naming } = await withPayee(slip, staff);
+    const completed = slip.entry.amount < 0n ? await completeReversal(ask, slip.entry) : slip.entry;
+    if (!completed) {
+      const reason = "the ledger no longer has that entry as this phone knew it";
+      return { progress: { status: "refused", reason, code: "entry_changed", byPhone: true } };
+    }
+    const { entry, naming } = await withPayee({ ...slip, entry: completed }, staff);
     const statements = [insertion(entry), ...soleReversal(entry), ...naming];
     return { entry, progress: { status: "signed", signed: await witness(trusted.phone.sign(slip.key, statements)) } };
   } catch (error) {

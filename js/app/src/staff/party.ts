@@ -1,7 +1,7 @@
 // Works out which donor or payee staff mean by what they have typed.
 
 import type { Kind } from "../ledger";
-import { parseNumber } from "../money";
+import { parseNumber, withLatinDigits } from "../money";
 import type { Name } from "../names";
 import { fold } from "../search";
 import { isRefused } from "./outbox";
@@ -9,6 +9,8 @@ import { called, spelling } from "./payee-names";
 import { kept, type Staff } from "./store";
 
 export const PARTY = { donation: "Donor", payment: "Payee" };
+
+const OFFERED_PAYEES_MAX = 5;
 
 export interface Payee extends Name {
   /** Whether only this phone's slips name it so far. */
@@ -25,11 +27,12 @@ export function parseParty(kind: Kind, text: string, staff: Staff): bigint | Pay
   if (known) return known;
   if (takesNames && /\p{L}/u.test(text)) return text;
 
-  const [number, what] = [parseNumber(text || "0"), `a ${PARTY[kind].toLowerCase()} number`];
+  const digits = withLatinDigits(text);
+  const [number, what] = [parseNumber(digits || "0"), `a ${PARTY[kind].toLowerCase()} number`];
   if (number === undefined) throw new Error(`${what} is a whole number`);
   // Such text is more likely a telephone number or an amount. A charity may have named a negative number, though.
-  const isNamed = takesNames && payeesOf(staff).some(({ id }) => `${id}` === text);
-  if (/^[-0]./.test(text) && !isNamed) throw new Error(`${what} cannot begin with “${text[0]}”`);
+  const isNamed = takesNames && payeesOf(staff).some(({ id }) => `${id}` === digits);
+  if (/^[-0]./.test(digits) && !isNamed) throw new Error(`${what} cannot begin with “${text[0]}”`);
   return number;
 }
 
@@ -43,11 +46,35 @@ function payeeCalled(text: string, staff: Staff): Payee | undefined {
   return known;
 }
 
-/** The payees that `text` might also mean. Only the person who typed it can tell. */
+/** The payees that `text` might also mean, likeliest first. Only the person who typed it can tell. */
 export function payeesLike(text: string, staff: Staff): Payee[] {
-  const letters = (name: string) => fold(name).replace(/[^\p{L}\p{N}]/gu, "");
-  const sought = letters(text);
-  return sought ? payeesOf(staff).filter(({ id, name }) => letters(name) === sought || `${id}` === text) : [];
+  const payees = payeesOf(staff);
+  const wordsIn = (name: string): string[] => fold(name).match(/[\p{L}\p{N}]+/gu) ?? [];
+  const [words, sought] = [wordsIn(text), wordsIn(text).join("")];
+  const same = payees.filter(({ id, name }) => wordsIn(name).join("") === sought || `${id}` === text);
+  if (!sought || !/\p{L}/u.test(text) || called(text, payees).length) return sought ? same : [];
+  // One name is the other with a word added, as with "Ltd", or with a slip or two of the finger.
+  const isNear = ({ name }: Payee) => {
+    const [fewer = [], more = []] = [words, wordsIn(name)].sort((a, b) => a.length - b.length);
+    const addsWord = fewer.length > 0 && more.length === fewer.length + 1 && fewer.every((word) => more.includes(word));
+    return addsWord || isWithinSlips(sought, wordsIn(name).join(""), Math.min(2, Math.floor(sought.length / 5)));
+  };
+  return [...new Set([...same, ...payees.filter(isNear).reverse()])].slice(0, OFFERED_PAYEES_MAX);
+}
+
+/** A slip adds, drops or changes a letter, or swaps two. */
+function isWithinSlips(a: string, b: string, slips: number): boolean {
+  if (a === b) return true;
+  if (!slips || Math.abs(a.length - b.length) > slips) return false;
+  let at = 0;
+  while (a[at] === b[at]) at++;
+  const rest = (inA: number, inB: number) => isWithinSlips(a.slice(at + inA), b.slice(at + inB), slips - 1);
+  return rest(1, 0) || rest(0, 1) || rest(1, 1) || (a[at] === b[at + 1] && a[at + 1] === b[at] && rest(2, 2));
+}
+
+/** What to type for this payee. That is its name, unless another has the same. */
+export function payeeAsTyped({ id, name }: Payee, staff: Staff): string {
+  return called(name, payeesOf(staff)).length > 1 ? `${id}` : name;
 }
 
 /** The charity's payees, oldest first. A refused slip has named nobody. */

@@ -35,10 +35,16 @@ const BY_CODE = new Map<string | undefined, string>([
 export const isUnaffordable = ({ progress }: Slip) =>
   progress.status === "refused" && progress.constraint === "solvent";
 
+/** `balance` is that of the fund now, if it is known. */
 export function refusalOf(
   { constraint, code, reason, byPhone }: Progress & { status: "refused" },
   { amount }: Entry,
+  balance?: bigint,
 ): Refusal {
+  if (code === "entry_changed") return { words: "The entry that it reverses has since been changed or deleted." };
+  if (constraint === "solvent" && balance !== undefined && balance >= (amount < 0n ? -amount : amount)) {
+    return { words: "The fund had too little when this was sent, but has enough now.", resend: "same" };
+  }
   if (byPhone) return { words: "This phone could not sign it.", resend: "same" };
   if (amount < 0n && code === "guard_failed") return ALREADY_REVERSED;
   if (amount < 0n && constraint === "solvent") {

@@ -51,7 +51,7 @@ export interface Slip extends Recording {
   isUnwanted?: boolean;
 }
 
-/** A slip's next step. The entry is given if its payee has got another number. */
+/** A slip's next step. The entry is given if signing has completed it. */
 export type Move = Pick<Slip, "progress"> & Partial<Pick<Slip, "entry">>;
 
 interface Schema extends DBSchema {

@@ -7,7 +7,7 @@ import { Page } from "../parts/page";
 import { Copy } from "../parts/share";
 import { Stamp } from "../parts/stamp";
 import { route } from "../route";
-import { expiredAt, keyScopeOf, limitsInWords } from "../staff/key-scope";
+import { expiredAt, keyScopeOf, limitsInWords, recordingScope } from "../staff/key-scope";
 import { link } from "../trust";
 import { moment, spaced } from "../words";
 
@@ -15,9 +15,9 @@ import { moment, spaced } from "../words";
 export function Authorise({ publicKey, proof, charity }: { publicKey: string; proof: string; charity?: bigint }) {
   const checked = usePresent(async (ask) => {
     const grant = await grantOf(ask, publicKey);
-    return { grant, scope: grant && (await keyScopeOf(ask, publicKey)) };
+    return { grant, scope: grant && (await keyScopeOf(ask, publicKey)), allowed: await recordingScope() };
   }, "");
-  const { grant, scope } = checked.answer?.value ?? {};
+  const { grant, scope, allowed = " FOR INSERT ON entries" } = checked.answer?.value ?? {};
   const time = checked.answer?.warrants[0]?.time;
   const expired = time && expiredAt(scope, time);
   const isTaken = grant && charity !== undefined && grant.charity !== charity;
@@ -63,15 +63,15 @@ export function Authorise({ publicKey, proof, charity }: { publicKey: string; pr
           <Copy label="Copy this page's link" text={link(route.value)} />
           <h2>Or use a terminal</h2>
           <p>
-            Compare the key with the one on your colleague's screen. It will be able to write all of your charity's
-            rows.
+            Compare the key with the one on your colleague's screen. It will be able to{" "}
+            {allowed ? "record entries" : "write all of your charity's rows"}.
           </p>
           <Field
             label="Whose phone is it? The name is public"
             value={name}
             onInput={(event) => draft.set({ name: event.currentTarget.value })}
           />
-          <Command text={`GRANT KEY '${publicKey}' TO ${quoted} WITH PROOF '${proof}';`} />
+          <Command text={`GRANT KEY '${publicKey}' TO ${quoted} WITH PROOF '${proof}'${allowed};`} />
         </div>
       )}
       {own?.staff && !own.revoked && (

@@ -1,3 +1,4 @@
+import { useEffect } from "preact/hooks";
 import { useCell } from "../cell";
 import { FIELDS } from "../filter";
 import { followed } from "../following";
@@ -16,7 +17,7 @@ import { monthOf } from "../words";
 
 export function FundView({ id }: { id: bigint }) {
   const here = useCell(route);
-  const { checked, element, revised, searchAll } = useStatement(
+  const { checked, element, revised, searchAll, catchUp } = useStatement(
     ledger.ofFund(id),
     `fund-${id}`,
     "fund",
@@ -28,9 +29,10 @@ export function FundView({ id }: { id: bigint }) {
   const isStatementFirst = FIELDS.some((field) => entrance.query.get(field));
   const { fund, totals = [] } = checked.answer?.value.above ?? {};
   const { past, reversed } = checked.answer?.value ?? {};
-  const isFollowed = useCell(followed).some((one) => one.fund === id);
+  const following = useCell(followed).find((one) => one.fund === id);
   const warrant = checked.answer?.warrants[0];
   const time = warrant?.time;
+  useEffect(() => following && catchUp(following.height), [following?.height, checked.answer]);
 
   return (
     <Page
@@ -44,7 +46,7 @@ export function FundView({ id }: { id: bigint }) {
           <>
             <p class="card empty">There is no fund with this number.</p>
             {past?.newest.length !== 0 && revised}
-            {isFollowed && <FollowButton fund={id} height={warrant.asOf} />}
+            {following && <FollowButton fund={id} height={warrant.asOf} />}
           </>
         )}
         {time && fund && (

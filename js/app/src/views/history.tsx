@@ -10,7 +10,6 @@ import { grouped, money } from "../money";
 import { charityNames, type EntryNames, hasNames, type Naming, withNames } from "../names";
 import { numbered } from "../parts/fund-label";
 import { Page } from "../parts/page";
-import { Reverser } from "../parts/reverser";
 import { Tag } from "../parts/revisions";
 import { SaveButton } from "../parts/saver";
 import { Stamp } from "../parts/stamp";
@@ -18,6 +17,7 @@ import { reversalsOf } from "../reversals";
 import { type Writer, writers } from "../revisions";
 import { route } from "../route";
 import { day, moment } from "../words";
+import { LazyReverser } from "./lazy";
 
 /** A row's fields, by the names that people read. */
 type Facts = Record<string, string>;
@@ -114,7 +114,7 @@ export function EntryHistory({ id }: { id: bigint }) {
             <a href={`#/entry/${before.id}`}>The transaction that recorded this deleted entry {`${before.id}`}</a>
           </p>
         ))}
-        {reversible && !reversals && <Reverser entry={reversible} />}
+        {reversible && !reversals && <LazyReverser entry={reversible} />}
         {rows && <Versions rows={rows} facts={facts} name={`entry-${id}`} table={sql`entries`} id={id} />}
       </Stamp>
     </Page>

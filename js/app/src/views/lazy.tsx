@@ -3,7 +3,9 @@
 import type { ComponentProps } from "preact";
 import { useEffect } from "preact/hooks";
 import { Cell, useCell } from "../cell";
+import type { Entry } from "../ledger";
 import { Page } from "../parts/page";
+import { kept } from "../staff/store";
 import type { Subject } from "./summary";
 
 /** Returns a hook for some views, which gives `null` if they could not be fetched, and what fetches them. */
@@ -19,6 +21,7 @@ function lazy<Views>(fetchViews: () => Promise<Views>) {
 
 const [useStaffViews, loadStaffView] = lazy(() => import("./staff"));
 const [useSummary] = lazy(() => import("./summary"));
+const [useNews] = lazy(() => import("../parts/news"));
 
 export { loadStaffView };
 
@@ -27,6 +30,19 @@ export function LazyStaffView({ request }: { request?: ComponentProps<typeof imp
   const views = useStaffViews();
   if (views && request) return <views.Authorise {...request} />;
   return <Page title="Staff">{views ? <views.StaffView /> : views === null && <Unavailable />}</Page>;
+}
+
+/** Only a phone with a staff key fetches it. */
+export const LazyReverser = (props: { entry: Entry }) => (useCell(kept)?.staff ? <StaffReverser {...props} /> : null);
+
+function StaffReverser(props: { entry: Entry }) {
+  const views = useStaffViews();
+  return views ? <views.Reverser {...props} /> : views === null && <Unavailable />;
+}
+
+export function LazyNews() {
+  const parts = useNews();
+  return parts ? <parts.News /> : parts === null && <Unavailable />;
 }
 
 export function LazySummary(subject: Subject) {

@@ -23,6 +23,7 @@ import { changeStaff, kept, read, type Staff } from "../staff/store";
 import { trusted } from "../trust";
 import { moment, spaced } from "../words";
 
+export { Reverser } from "../parts/reverser";
 export { Authorise } from "./authorise";
 
 export function StaffView() {
