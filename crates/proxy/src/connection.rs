@@ -3,7 +3,7 @@
 mod copying;
 
 use super::{
-    Proxy, control,
+    Proxy, control, idioms,
     ledger::Ledger,
     memory::{Kept, Turn},
     opening,
@@ -139,6 +139,9 @@ impl Connection<'_> {
     fn simple(&mut self, text: &str) -> Checked<()> {
         // In PostgreSQL a simple query takes the place of the unnamed statement and portal.
         let _ = (self.session.statements.remove(""), self.session.take_portal(""));
+        if let Some(insert) = idioms::catching_insert(text) {
+            return self.catching_insert(&insert).map_err(|problem| problem.within("this function"));
+        }
         let (statements, _kept) = self.read_whole(text).inspect_err(|problem| self.note_refusal(text, problem))?;
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());
@@ -152,6 +155,15 @@ impl Connection<'_> {
             }
             result?;
         }
+        Ok(())
+    }
+
+    fn catching_insert(&mut self, insert: &str) -> Checked<()> {
+        let mut call = self.session.insert_or_catch(insert)?;
+        self.wire.send(CommandComplete::new("CREATE FUNCTION".into()));
+        self.describe(call.statement.fields.as_ref(), &[]);
+        self.deliver(&mut call, u64::MAX)?;
+        self.wire.send(CommandComplete::new("DROP FUNCTION".into()));
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 use super::{
     copy::CopyStatement,
+    idioms,
     problem::{Checked, Problem},
 };
 use sqlparser::{
@@ -35,6 +36,8 @@ pub enum Control {
     },
     /// A statement about the schema, with its tag.
     Define(String),
+    /// One that came in a `DO` block, which catches `duplicate_object`.
+    DefineUnlessDuplicate(String),
     SetConstraints,
     /// It undoes what cannot be done here.
     Nothing(&'static str),
@@ -81,6 +84,7 @@ impl<'a> Words<'a> {
             Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
             Token::Word(word) => word.value.clone(),
             Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text.clone(),
+            Token::DollarQuotedString(text) => text.value.clone(),
             other => other.to_string(),
         });
         Self { text, words: words.collect(), tokens }
@@ -88,6 +92,10 @@ impl<'a> Words<'a> {
 
     pub fn tokens(&self) -> &[TokenWithSpan] {
         &self.tokens
+    }
+
+    pub fn all(&self) -> Vec<&str> {
+        self.words.iter().map(String::as_str).collect()
     }
 
     pub fn into_tokens(self) -> Vec<TokenWithSpan> {
@@ -100,7 +108,7 @@ impl<'a> Words<'a> {
         {
             return Ok(None);
         }
-        let all: Vec<&str> = self.words.iter().map(String::as_str).collect();
+        let all = self.all();
         let words = match all[..] {
             [first @ ("begin" | "commit" | "end" | "rollback" | "abort"), "work" | "transaction", ..] => {
                 &[&[first], &all[2..]].concat()
@@ -161,6 +169,7 @@ impl<'a> Words<'a> {
                     format!("{verb} {}", object.replace("materialized", "materialized view")).to_uppercase(),
                 )
             }
+            ["do", block] if let Some(text) = idioms::unless_duplicate(block) => Control::DefineUnlessDuplicate(text),
             ["copy", ..] => Control::Copy(CopyStatement::read(self)?.into()),
             _ => return Ok(None),
         }))
@@ -171,6 +180,11 @@ impl<'a> Words<'a> {
         let assignments = match words.strip_prefix(&["session"]).or(words.strip_prefix(&["local"])).unwrap_or(words) {
             ["characteristics", "as", "transaction", rest @ ..] => modes(rest, "default_")?,
             ["transaction", rest @ ..] => modes(rest, "")?,
+            ["time", "zone", "interval", offset]
+            | ["time", "zone", "interval", offset, "hour"]
+            | ["time", "zone", "interval", offset, "hour", "to", "minute"] => {
+                vec![assignment(&["timezone"], &[offset])?]
+            }
             ["time", "zone", value @ ..] => vec![assignment(&["timezone"], value)?],
             ["names", value @ ..] => vec![assignment(&["client_encoding"], value)?],
             ["schema", value @ ..] => vec![assignment(&["search_path"], value)?],

@@ -96,6 +96,10 @@ impl<'a> Ledger<'a> {
         self.proxy.writer.clone()
     }
 
+    pub fn unused_types(&self) -> &'a crate::session::UnusedTypes {
+        &self.proxy.unused_types
+    }
+
     /// A cancellation that came before this is forgotten.
     pub fn begin_statement(&mut self, timeout: Option<Duration>) {
         self.is_cancelled.send_replace(false);

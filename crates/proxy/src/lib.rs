@@ -10,6 +10,7 @@ mod control;
 mod copy;
 #[doc(hidden)]
 pub mod fuzzing;
+mod idioms;
 mod ledger;
 mod lists;
 mod local;
@@ -43,6 +44,7 @@ struct Proxy {
     writer: Option<Writer>,
     runtime: Runtime,
     clients: opening::Clients,
+    unused_types: session::UnusedTypes,
     note: fn(&str),
 }
 
@@ -57,7 +59,8 @@ pub fn serve(
     note: fn(&str),
 ) -> ! {
     let writer = key.as_ref().map(|key| light_client.signing_writer(key));
-    let proxy = Arc::new(Proxy { light_client, key, writer, runtime, clients: Default::default(), note });
+    let (clients, unused_types) = Default::default();
+    let proxy = Arc::new(Proxy { light_client, key, writer, runtime, clients, unused_types, note });
     loop {
         let served = listener.accept().and_then(|(socket, _)| {
             // Each thread holds one count, also while its client has said nothing.

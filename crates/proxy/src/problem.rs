@@ -3,7 +3,10 @@
 use super::sqlstate;
 use std::{fmt::Display, io};
 use troth_client::{Error, Invalid, Unsent, words::inert};
-use troth_model::Reason;
+use troth_model::{
+    Reason,
+    reason::{Columns, Constraint},
+};
 use troth_sql::SqlError;
 use troth_verify::{AnswerError, Unforeseen};
 
@@ -20,9 +23,17 @@ pub struct Problem {
     /// Whether a write was refused, with no effect, because its transaction seemed to go on after it.
     pub needs_to_be_alone: bool,
     message: String,
-    hint: Option<String>,
+    hint: Option<Box<str>>,
     /// In characters, counted from 1.
     position: Option<usize>,
+    violation: Option<Box<Violation>>,
+}
+
+/// Programs tell by these which constraint a write has broken.
+#[derive(Clone, Debug)]
+struct Violation {
+    constraint: Constraint,
+    detail: Option<String>,
 }
 
 impl Problem {
@@ -34,6 +45,7 @@ impl Problem {
             message: message.to_string(),
             hint: None,
             position: None,
+            violation: None,
         }
     }
 
@@ -78,8 +90,33 @@ impl Problem {
         Self::new(sqlstate::of_reason(reason), format!("aborted: {reason}")).hint("begin again")
     }
 
+    /// A broken key is told in PostgreSQL's words, from which ORMs take the constraint, its columns and their values.
     pub fn rejected(reason: &Reason) -> Self {
-        Self::new(sqlstate::of_reason(reason), format!("rejected: {reason}"))
+        let detail = |key: &Columns, verdict: String| {
+            let (names, values): (Vec<_>, Vec<_>) = key.texts().unzip();
+            Some(format!("Key ({})=({}) {verdict}.", names.join(", "), values.join(", ")))
+        };
+        let (message, detail) = match reason {
+            Reason::UniqueViolation { rule, key } => (
+                format!("duplicate key value violates unique constraint \"{rule}\""),
+                detail(key, "already exists".into()),
+            ),
+            Reason::MissingParent { rule, parent, key } => (
+                format!("insert or update on table \"{}\" violates foreign key constraint \"{rule}\"", rule.table),
+                detail(key, format!("is not present in table \"{parent}\"")),
+            ),
+            Reason::StillReferenced { rule, key } => (
+                format!("update or delete violates foreign key constraint \"{rule}\" on table \"{}\"", rule.table),
+                detail(key, format!("is still referenced from table \"{}\"", rule.table)),
+            ),
+            _ => (format!("rejected: {reason}"), None),
+        };
+        let violation = reason.constraint().map(|rule| Violation { constraint: rule.clone(), detail }.into());
+        Self { violation, ..Self::new(sqlstate::of_reason(reason), message) }
+    }
+
+    pub fn detail(&self) -> Option<&str> {
+        self.violation.as_ref()?.detail.as_deref()
     }
 
     /// Whether a query's failure may say something about the rows that it read, and not only about the servers.
@@ -93,7 +130,7 @@ impl Problem {
     }
 
     pub fn hint(self, hint: impl Display) -> Self {
-        Self { hint: Some(hint.to_string()), ..self }
+        Self { hint: Some(hint.to_string().into()), ..self }
     }
 
     /// For an error that ends a transaction of which a part has committed. After one of class 40, programs would run all of it again.
@@ -117,6 +154,9 @@ impl Problem {
     pub fn fields(&self, severity: &str) -> Vec<(u8, String)> {
         let fields = [(b'S', severity), (b'V', severity), (b'C', self.code), (b'M', &self.message)];
         let fields = fields.into_iter().chain(self.hint.as_deref().map(|hint| (b'H', hint)));
+        let broken = self.violation.iter().map(|violation| &violation.constraint);
+        let fields = fields.chain(broken.flat_map(|rule| [(b't', rule.table.as_str()), (b'n', rule.name.as_str())]));
+        let fields = fields.chain(self.detail().map(|detail| (b'D', detail)));
         let position = self.position.map(|position| (b'P', position.to_string()));
         fields.map(|(name, text)| (name, inert(text).into_owned())).chain(position).collect()
     }

@@ -1,11 +1,15 @@
 //! What one client has open, and what each of its statements does.
 
 mod batches;
+mod catching;
 mod copying;
 mod defining;
+mod enumerations;
 mod planned_write;
 mod preparing;
 mod steering;
+
+pub use enumerations::UnusedTypes;
 
 use super::{
     control::Control,
@@ -36,8 +40,6 @@ pub struct Session<'a> {
     portals_committed: u64,
     pub settings: Settings,
     transaction: Transaction,
-    /// The `CREATE TYPE` statements that no column has used yet. A catalogue holds an enumeration only in its columns.
-    unused_types: Vec<String>,
     /// Whether a statement about the schema has committed a part of the present transaction.
     has_lasting_changes: bool,
 }
@@ -94,7 +96,7 @@ impl Portal {
 impl<'a> Session<'a> {
     pub fn new(mut ledger: Ledger<'a>, settings: Settings) -> Self {
         ledger.warrant = NO_WARRANT.into();
-        let (statements, portals, transaction, unused_types) = Default::default();
+        let (statements, portals, transaction) = Default::default();
         Self {
             ledger,
             statements,
@@ -103,7 +105,6 @@ impl<'a> Session<'a> {
             portals_committed: 0,
             settings,
             transaction,
-            unused_types,
             has_lasting_changes: false,
         }
     }

@@ -16,6 +16,7 @@ const SETTING_BYTES_MAX: usize = 1024;
 const MODES: [&str; 2] = ["transaction_isolation", "transaction_read_only"];
 const LEVELS: [&str; 4] = ["read uncommitted", "read committed", "repeatable read", "serializable"];
 
+/// See also [`is_zero_offset`].
 const UTC_NAMES: &[&str] = &[
     "etc/utc",
     "gmt",
@@ -24,18 +25,11 @@ const UTC_NAMES: &[&str] = &[
     "etc/uct",
     "universal",
     "etc/universal",
+    "greenwich",
+    "etc/greenwich",
     "zulu",
     "etc/zulu",
-    "utc0",
-    "gmt0",
-    "gmt+0",
-    "gmt-0",
-    "gmt+00:00",
-    "gmt-00:00",
     "z",
-    "0",
-    "+00",
-    "+00:00",
     "local",
 ];
 
@@ -102,6 +96,15 @@ impl<C> Settings<C> {
             None if MODES.contains(&name) => self.get(&format!("default_{name}")),
             None => usual().ok_or_else(|| Problem::new("42704", format!("there is no setting `{name}`"))),
         }
+    }
+
+    /// Whether to give the setting this value would change nothing, in this transaction or after it.
+    pub fn has_throughout(&self, name: &str, value: &str) -> bool {
+        let Ok(value) = checked(name, value) else { return false };
+        let mut given = self.local.get(name).into_iter().chain(self.session.get(name));
+        (fixed(name).is_some() || !self.local.contains_key(name))
+            && self.get(name).is_ok_and(|now| now == value)
+            && given.all(|given| *given == value)
     }
 
     /// The schemas of the search path that exist.
@@ -265,6 +268,7 @@ fn fixed(name: &str) -> Option<(&'static str, &'static [&'static str])> {
 pub fn checked(name: &str, value: &str) -> Checked<String> {
     let word = value.to_lowercase();
     let shown = match name {
+        "timezone" if is_zero_offset(&word) => Some("UTC"),
         _ if let Some((fixed, others)) = fixed(name) => {
             let is_same = fixed.eq_ignore_ascii_case(value) || others.contains(&word.as_str());
             return if is_same {
@@ -290,6 +294,15 @@ pub fn checked(name: &str, value: &str) -> Checked<String> {
         _ => Some(value),
     };
     shown.map(String::from).ok_or_else(|| Problem::new("22023", format!("{name} cannot be set to that")))
+}
+
+/// Such as `0`, `-00:00`, `utc+0` or `0 hours`.
+fn is_zero_offset(zone: &str) -> bool {
+    let offset = ["utc", "gmt", "etc/gmt"].into_iter().find_map(|name| zone.strip_prefix(name)).unwrap_or(zone);
+    let digits = offset.strip_prefix(['+', '-']).unwrap_or(offset);
+    let digits =
+        [" hours", " hour", " minutes"].into_iter().find_map(|unit| digits.strip_suffix(unit)).unwrap_or(digits);
+    digits.split([':', '.']).all(|part| !part.is_empty() && part.bytes().all(|digit| digit == b'0'))
 }
 
 fn duration(text: &str) -> Option<Duration> {

@@ -104,11 +104,12 @@ impl Runtime {
             ("current_setting", [Value::Text(name), Value::Bool(true)]) => {
                 settings.get(&name.to_lowercase()).ok().into()
             }
-            // asyncpg turns `jit` off so. A query cannot change a setting here.
+            // asyncpg turns `jit` off so, and Django sets its time zone. A query cannot change a setting here.
             ("set_config", [Value::Text(name), Value::Text(value), _])
-                if name == "jit" && value == "off" && settings.get(name)? == value =>
+                if let name @ ("jit" | "timezone") = &*name.to_lowercase()
+                    && settings.has_throughout(name, value) =>
             {
-                value.clone().into()
+                settings.get(name)?.into()
             }
             ("set_config", _) => return Err(no_function(name)),
             ("now" | "current_timestamp", []) => {

@@ -1,15 +1,16 @@
 //! The catalogue as PostgreSQL would have it: tables, indexes, constraints and types, each with an OID.
 
 use super::value::Value;
-use crate::types;
+use crate::{idioms, types};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::{collections::HashSet, sync::LazyLock};
 use troth_model::{Annotations, Catalogue, Column, ColumnId, ReferentialActions, RuleKind, Table, Type};
 use troth_sql::{Command, Heading, Kind, spell};
 
-pub const SCHEMAS: [(i64, &str); 3] = [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema")];
+const SCHEMAS: [(i64, &str); 3] = [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema")];
 pub const PG_CATALOG: i64 = 11;
 pub const PUBLIC: i64 = 2200;
+const OF_DRIZZLE: (i64, &str) = (13_001, idioms::DRIZZLE);
 /// Where PostgreSQL's own objects end.
 const FIRST_OID: i64 = 16_384;
 /// PostgreSQL adds the length of a header to that of a VARCHAR.
@@ -94,6 +95,12 @@ impl<'a> Objects<'a> {
         objects.tables.retain(|(_, table)| !table.is_dropped());
         catalogue.annotations().listed_views().for_each(|view| objects.add_view(view, catalogue));
         objects
+    }
+
+    pub fn schemas(&self) -> impl Iterator<Item = (i64, &'static str)> {
+        SCHEMAS
+            .into_iter()
+            .chain(self.tables.iter().any(|(_, table)| schema_of(table) == OF_DRIZZLE).then_some(OF_DRIZZLE))
     }
 
     /// The tables, and then the views.
@@ -199,8 +206,15 @@ impl<'a> Objects<'a> {
         let ((indexed, _), key) = parent.unwrap_or((table, columns));
         let is_key =
             |index: &Index| index.parts.iter().map(|part| part.1).eq(numbers(key)) || kind == "f" && index.is_primary;
+        // In PostgreSQL, a UNIQUE and its index have one name. Here it has made an index whose name ends in `_idx`.
+        let is_made =
+            |index: &Index| !index.is_unique && index.name.trim_end_matches(char::is_numeric).ends_with("_idx");
+        let suitable = self.indexes.iter_mut().filter(|index| index.table.0 == indexed && is_key(index));
         let index =
-            self.indexes.iter_mut().find(|index| index.table.0 == indexed && is_key(index)).map_or(0, |index| {
+            suitable.min_by_key(|index| (index.name != name, kind == "u" && !is_made(index))).map_or(0, |index| {
+                if kind == "u" && is_made(index) {
+                    index.name = name;
+                }
                 index.is_unique |= kind == "u";
                 index.oid
             });
@@ -281,7 +295,7 @@ impl<'a> Objects<'a> {
                     });
                 own.chain(self.enumerations.iter().map(|(oid, name, _)| (*oid, quoted(name)))).collect()
             }
-            _ => SCHEMAS.map(|(oid, name)| (oid, name.into())).into(),
+            _ => self.schemas().map(|(oid, name)| (oid, name.into())).collect(),
         };
         let text = sought.text()?;
         let in_schema = |schema| Some(text.strip_prefix(schema)?.trim_start().strip_prefix('.')?.trim_start());
@@ -314,12 +328,25 @@ impl<'a> Objects<'a> {
         let condition = condition.as_ref().map_or(String::new(), |condition| format!(" WHERE ({condition})"));
         let unique = if *is_unique { "UNIQUE " } else { "" };
         Some(format!(
-            "CREATE {unique}INDEX {} ON public.{} USING trie ({}){condition}",
+            "CREATE {unique}INDEX {} ON public.{} USING btree ({}){condition}",
             quoted(name),
             quoted(&table.name),
             parts.join(", ")
         ))
     }
+}
+
+/// Migration tools would drop whatever they do not know in `public`. They leave `pg_catalog` alone, and it is on every search path.
+pub fn schema_of(table: &Table) -> (i64, &'static str) {
+    match table.name.starts_with(idioms::DRIZZLE_PREFIX) {
+        _ if table.is_system() => (PG_CATALOG, "pg_catalog"),
+        true => OF_DRIZZLE,
+        false => (PUBLIC, "public"),
+    }
+}
+
+pub fn schema_of_enumeration(name: &str) -> (i64, &'static str) {
+    if name.starts_with(troth_model::system::PREFIX) { (PG_CATALOG, "pg_catalog") } else { (PUBLIC, "public") }
 }
 
 /// Declared columns are counted from 1.

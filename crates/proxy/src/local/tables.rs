@@ -2,7 +2,7 @@
 
 use super::{
     Local, check,
-    objects::{Constraint, Index, PG_CATALOG, PUBLIC, SCHEMAS, View, numbers, quoted},
+    objects::{Constraint, Index, PG_CATALOG, PUBLIC, View, numbers, quoted, schema_of, schema_of_enumeration},
     value::{Table, Value},
 };
 use crate::{
@@ -10,13 +10,14 @@ use crate::{
     types::{self, Field},
 };
 use std::{rc::Rc, sync::LazyLock};
-use troth_model::{Column, ReferentialAction, ReferentialActions, RuleKind, Type};
+use troth_model::{Column, ColumnId, ReferentialAction, ReferentialActions, RuleKind, Type};
 use troth_sql::{host::Relation, spell};
 
 /// The code for a table that is not one of PostgreSQL's own, and so may be the ledger's.
 pub const NOT_OURS: &str = "42P01";
 pub const OWNER: &str = "troth";
-const TRIE: i64 = 2;
+/// Every index passes for one. Django would not drop an index of another kind, and Alembic would name that kind in a migration.
+const BTREE: i64 = 403;
 
 /// Each is a name, and then columns.
 static LAYOUTS: LazyLock<Vec<Vec<&str>>> = LazyLock::new(|| layouts(include_str!("tables.txt")));
@@ -110,12 +111,12 @@ impl Local<'_> {
             row![database, schema_of(table).1, *name, database, schema_of(table).1, &*table.name]
         };
         match name {
-            "pg_namespace" => SCHEMAS.iter().map(|&(oid, name)| row![oid, name]).collect(),
-            "schemata" => SCHEMAS.iter().map(|&(_, name)| row![database, name, OWNER]).collect(),
+            "pg_namespace" => objects.schemas().map(|(oid, name)| row![oid, name]).collect(),
+            "schemata" => objects.schemas().map(|(_, name)| row![database, name, OWNER]).collect(),
             "pg_database" => vec![row![database]],
             "pg_tablespace" => vec![row![]],
             "pg_roles" | "pg_user" => vec![row![OWNER]],
-            "pg_am" => vec![row![TRIE, "trie"], row![403i64, "btree"]],
+            "pg_am" => vec![row![BTREE, "btree"]],
             "pg_settings" => self.settings.all().map(|(name, value)| row![name, value]).collect(),
             "pg_class" => {
                 let tables = tables.map(|&(oid, table)| {
@@ -128,11 +129,23 @@ impl Local<'_> {
                         row![*oid, &*shape.name, "v", shape.declared().len(), 0i64, false, false, 0i64, PUBLIC]
                     }))
                     .chain(indexes.map(|Index { oid, name, parts, table, .. }| {
-                        row![*oid, *name, "i", parts.len(), 0i64, false, false, TRIE, schema_of(table.1).0]
+                        row![*oid, *name, "i", parts.len(), 0i64, false, false, BTREE, schema_of(table.1).0]
                     }))
                     .collect()
             }
             "pg_tables" => tables.map(|(_, table)| row![&*table.name, OWNER, schema_of(table).1]).collect(),
+            "pg_statio_all_tables" => tables.map(|&(oid, table)| row![oid, schema_of(table).1, &*table.name]).collect(),
+            "pg_description" => {
+                let class = objects.find("regclass", &"pg_class".into()).and_then(|class| class.int().ok()?);
+                let whole = objects.relations().map(|(oid, table)| (oid, table, None, 0));
+                let subjects = whole.chain(columns.map(|(oid, table, column, n)| (oid, table, Some(&*column.name), n)));
+                let comments = self.catalogue.annotations();
+                subjects
+                    .filter_map(|(oid, table, column, n)| {
+                        Some(row![oid, class, n, comments.comment(&table.name, column)?])
+                    })
+                    .collect()
+            }
             "tables" => {
                 let is_writable =
                     |table: &troth_model::Table| table.rules.iter().all(|rule| rule.kind != RuleKind::System);
@@ -181,7 +194,9 @@ impl Local<'_> {
                     let (schema, name, spelling) =
                         match (&column.kind, types::find(objects.type_of(oid, n, column).0 as u32)) {
                             (_, Some(known)) => ("pg_catalog", known.name.into(), known.spelling),
-                            (kind, None) => ("public", kind.to_string(), "USER-DEFINED"),
+                            (kind, None) => {
+                                (schema_of_enumeration(&kind.to_string()).1, kind.to_string(), "USER-DEFINED")
+                            }
                         };
                     let length = match column.kind {
                         Type::Text { chars_max: Some(length) } | Type::Char { length } => Some(i64::from(length)),
@@ -272,6 +287,20 @@ impl Local<'_> {
                 })
                 .collect()
             }
+            "constraint_column_usage" => {
+                let used = constraints.flat_map(|each| {
+                    let ((_, table), columns) = each.parent.unwrap_or((each.table, each.columns));
+                    let checked = table.rules.iter().filter(|rule| each.kind == "c" && rule.name == each.name);
+                    let is_used =
+                        |id: &ColumnId| columns.contains(id) || checked.clone().any(|rule| rule.kind.reads(*id));
+                    let used = table.visible_columns().filter(|(id, _)| is_used(id)).map(|(_, column)| {
+                        let own = row![database, schema_of(each.table.1).1, each.name];
+                        [row![database, schema_of(table).1, &*table.name, &*column.name], own].concat()
+                    });
+                    Vec::from_iter(used)
+                });
+                used.collect()
+            }
             "pg_type" => {
                 let vectors = types::VECTORS.iter().map(|(known, item)| (known, "A", *item));
                 let own = types::BUILT_IN.iter().map(|known| (known, "U", 0)).chain(vectors);
@@ -301,8 +330,11 @@ impl Local<'_> {
                     ]
                 });
                 own.chain(objects.enumerations.iter().map(|&(oid, name, _)| {
-                    [row![oid, name, PUBLIC, 4i64, "e", "E", 0i64, 0i64, "enum_in"], binary_functions(1, "enum")]
-                        .concat()
+                    [
+                        row![oid, name, schema_of_enumeration(name).0, 4i64, "e", "E", 0i64, 0i64, "enum_in"],
+                        binary_functions(1, "enum"),
+                    ]
+                    .concat()
                 }))
                 .collect()
             }
@@ -333,13 +365,8 @@ fn binary_functions(oid: i64, name: &str) -> Vec<Value> {
     vec![function(0, "recv"), function(1, "send")]
 }
 
-/// Migration tools would drop whatever they do not know in `public`. They leave `pg_catalog` alone, and it is on every search path.
-fn schema_of(table: &troth_model::Table) -> (i64, &'static str) {
-    if table.is_system() { (PG_CATALOG, "pg_catalog") } else { (PUBLIC, "public") }
-}
-
 /// Whether the column with this `number` is NOT NULL. `SET NOT NULL` counts once its job has checked every row.
 fn is_required(table: &troth_model::Table, number: i64) -> bool {
-    let id = troth_model::ColumnId(number as u8 + 1);
+    let id = ColumnId(number as u8 + 1);
     !table.columns[id.index()].nullable || table.rules.iter().any(|rule| rule.kind == RuleKind::not_null(id))
 }

@@ -5,28 +5,34 @@
 //! A later rollback then fails, since few programs show a warning.
 
 use super::Session;
-use crate::problem::{Checked, Problem};
+use crate::{
+    control::Words,
+    idioms::DRIZZLE,
+    memory::Turn,
+    problem::{Checked, Problem},
+};
 use troth_client::Selected;
 use troth_model::{
     Change, ColumnId, Datum, Governance, Proposal, Reason, RuleKind, SchemaChange, Statement, Value, wire,
 };
 use troth_sql::{Command, SqlError, change_of_schema, quoted_name};
 
-const UNUSED_TYPES_MAX: usize = 64;
-
 impl Session<'_> {
-    pub(super) fn define(&mut self, text: &str, tag: &str) -> Checked<()> {
+    /// Under `unless_duplicate`, a type or a constraint that exists already is left alone.
+    pub(super) fn define(&mut self, text: &str, tag: &str, unless_duplicate: bool) -> Checked<()> {
         if !self.has_one_member()? {
             return Err(Problem::new("0A000", "the members of this network change its schema by a proposal").hint(
                 "Run migrations on `troth cluster up --dev`, and turn the result into a proposal with `troth schema diff`.",
             ));
         }
         self.check_may_write(tag)?;
+        match self.define_without_proposal(text) {
+            Some(Err(problem)) if unless_duplicate && problem.code == "42710" => return Ok(()),
+            Some(done) => return done,
+            None => {}
+        }
         let change = self.change_of(text)?;
         if change.edits.is_empty() {
-            if tag == "CREATE TYPE" && self.unused_types.len() < UNUSED_TYPES_MAX {
-                self.unused_types.push(text.into());
-            }
             return Ok(());
         }
         let may_have_committed = |outcome: &Checked<()>| outcome.as_ref().err().is_none_or(|it| it.code == "08007");
@@ -43,6 +49,38 @@ impl Session<'_> {
             self.note_lasting_change();
         }
         made
+    }
+
+    /// `None` unless the statement leaves the catalogue as it is, or is refused as a duplicate.
+    fn define_without_proposal(&mut self, text: &str) -> Option<Checked<()>> {
+        let _turn = match Turn::to_read(text.len()) {
+            Ok(turn) => turn,
+            Err(problem) => return Some(Err(problem)),
+        };
+        let (words, catalogue) = (Words::new(text), self.ledger.catalogue());
+        let mut words = words.all();
+        if let Some(place) = words.windows(2).take(5).position(|pair| pair == ["public", "."]) {
+            words.drain(place..place + 2);
+        }
+        Some(match words[..] {
+            ["create", "type", name, ref definition @ ..] => self.create_type(text, name, definition),
+            ["drop", "type", "if", "exists", name, ref how @ ..] if matches!(how, [] | ["cascade" | "restrict"]) => {
+                self.drop_type(name, true)
+            }
+            ["drop", "type", name] | ["drop", "type", name, "cascade" | "restrict"] => self.drop_type(name, false),
+            ["create", "schema", "if", "not", "exists", "public" | DRIZZLE] => Ok(()),
+            ["create", "schema", ..] => Err(Problem::unsupported("new schemas").hint("keep every table in public")),
+            // No table has any.
+            ["alter", "table", table, "disable", "row", "level", "security"] if catalogue.find(table).is_some() => {
+                Ok(())
+            }
+            ["alter", "table", table, "add", "constraint", name, "foreign" | "check", ..]
+                if catalogue.find(table)?.1.rules.iter().any(|rule| rule.name == name) =>
+            {
+                Err(Problem::new("42710", format!("constraint \"{name}\" for relation \"{table}\" already exists")))
+            }
+            _ => return None,
+        })
     }
 
     fn make(&mut self, text: &str, change: SchemaChange) -> Checked<()> {
@@ -95,11 +133,10 @@ impl Session<'_> {
 
     fn change_of(&mut self, text: &str) -> Checked<SchemaChange> {
         let (catalogue, zone) = (self.ledger.catalogue(), self.settings.zone());
-        self.unused_types.retain(|unused| change_of_schema(unused, &catalogue, zone).is_ok());
-        let script = Vec::from_iter(self.unused_types.iter().map(String::as_str).chain([text])).join("\n;");
+        let script = self.ledger.unused_types().script(&catalogue) + text;
         let change = change_of_schema(&script, &catalogue, zone);
         // A position would count from the start of the script.
-        let problem = |error: SqlError| match self.unused_types.is_empty() {
+        let problem = |error: SqlError| match script.len() == text.len() {
             true => Problem::in_sql(text, error),
             false => Problem::in_sql(&script, error).within("this statement"),
         };

@@ -4,7 +4,7 @@ use super::Session;
 use crate::{
     control::{Control, Words},
     copy::Source,
-    local,
+    idioms, local,
     memory::Turn,
     prepared::{Body, Prepared},
     problem::{Checked, Problem},
@@ -31,7 +31,7 @@ impl Session<'_> {
 
     fn check_readable_by_known_catalogue(&self, text: &str) -> Checked<()> {
         let _turn = Turn::to_read(text.len())?;
-        let mut text = text;
+        let mut text = &*idioms::without_drizzle_schema(text);
         let (body, types) = match words(text)?.control()? {
             None => (0, Vec::new()),
             Some(Control::Declare { body, .. }) => (body, Vec::new()),
@@ -83,6 +83,7 @@ impl Session<'_> {
 
     fn prepare_by_known_catalogue(&mut self, text: &str, declared: &[Oid]) -> Checked<Prepared> {
         let _turn = Turn::to_read(text.len())?;
+        let text = &*idioms::without_drizzle_schema(text);
         let words = words(text)?;
         let Some(control) = words.control()? else { return self.prepare_sql(text, words, declared) };
         let inner = |session: &Self, body: usize, declared: &[Oid]| {

@@ -76,7 +76,10 @@ impl Session<'_> {
             }
             Control::Fetch { cursor, rows } => return self.fetch(cursor, *rows, statement),
             Control::Nothing(tag) => tag,
-            Control::Define(tag) => self.define(&statement.text, tag).and(Ok(tag))?,
+            Control::Define(tag) => self.define(&statement.text, tag, false).and(Ok(tag))?,
+            Control::DefineUnlessDuplicate(text) => {
+                self.define(text, "DO", true).map_err(|problem| problem.within("this block")).and(Ok("DO"))?
+            }
             Control::SetConstraints => self.set_constraints().and(Ok("SET CONSTRAINTS"))?,
             Control::Prepare { .. } | Control::Declare { .. } | Control::Execute { .. } | Control::Copy(_) => {
                 unreachable!("each has its own body")

@@ -11,7 +11,7 @@ use crate::syntax::{Call, Expr, Form};
 use crate::{Formula, Kind};
 
 /// The functions that give the block's time.
-const NOW: [&str; 3] = ["now", "current_timestamp", "transaction_timestamp"];
+const NOW: [&str; 4] = ["now", "current_timestamp", "transaction_timestamp", "statement_timestamp"];
 
 pub fn is_generated(function: &str) -> bool {
     NOW.contains(&function) || ["current_date", "localtimestamp", "gen_random_uuid"].contains(&function)

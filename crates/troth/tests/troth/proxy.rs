@@ -10,6 +10,7 @@ mod known_issues;
 mod locales;
 mod migrations;
 mod old_catalogues;
+mod orms;
 mod replica;
 mod restarts;
 mod scripts;
@@ -304,13 +305,13 @@ fn psql_lists_and_describes_tables() {
             "kind|entry_kind||not null|",
             "at|timestamp(0) with time zone||not null|",
             "party|bigint||not null|0",
-            r#""entries_pkey" PRIMARY KEY, trie (id)"#,
-            "trie (fund, kind, month(at), interleave(magnitude(amount), at))",
+            r#""entries_pkey" PRIMARY KEY, btree (id)"#,
+            "btree (fund, kind, month(at), interleave(magnitude(amount), at))",
             "FOREIGN KEY (fund, charity) REFERENCES funds(id, charity)",
         ],
     );
     shows(r"\d+ public.funds", &["CHECK (budget >= 0)", "CHECK (OWNED BY (charity))", r#"TABLE "entries" CONSTRAINT"#]);
-    shows(r#"\d "Odd things""#, &["Name|character varying(20)|||", r#"UNIQUE CONSTRAINT, trie ("Name")"#]);
+    shows(r#"\d "Odd things""#, &["Name|character varying(20)|||", r#"UNIQUE CONSTRAINT, btree ("Name")"#]);
     shows(r"\di", &["public|entries_by_party|index|troth|entries"]);
     shows(r"\dT+ mood", &["low\nso so"]);
     shows(r"\l", &["anything|troth|UTF8"]);

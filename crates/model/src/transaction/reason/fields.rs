@@ -143,6 +143,14 @@ impl Columns {
         };
         Self(columns.iter().take(COLUMNS_MAX).map(sample).collect())
     }
+
+    /// Each column's name, and as much of its value as was kept.
+    pub fn texts(&self) -> impl Iterator<Item = (&str, String)> {
+        self.0.iter().map(|(name, value)| match value {
+            Sample::Text(bytes) => (name.as_str(), String::from_utf8_lossy(bytes).into()),
+            _ => (name.as_str(), value.to_string()),
+        })
+    }
 }
 
 impl fmt::Display for Name {

@@ -15,7 +15,7 @@ fn letters_of_every_script_have_a_case() {
     let local = r"SELECT 'É' ILIKE 'é', 'É' ~* '^é', 'é' ~ '\w', upper('é'), initcap('éa') FROM pg_database LIMIT 1";
     assert_eq!(proxy.psql(local).ok(), "t|t|t|É|Éa\n");
     let twin = proxy.psql("INSERT INTO funds VALUES (4, 'КОЛОДЦЫ')");
-    assert!(twin.err.contains("another row has name = КОЛОДЦЫ"), "{}", twin.err);
+    assert!(twin.err.contains("Key (name)=(КОЛОДЦЫ) already exists"), "{}", twin.err);
 }
 
 #[test]
