@@ -55,6 +55,12 @@ impl Server {
         format!("postgresql:///postgres?user=postgres&host={}", self.folder.path().display())
     }
 
+    /// What `PGHOST` takes. The port is 5432.
+    #[allow(dead_code, reason = "only the tests of the proxy run ORMs")]
+    pub fn socket_folder(&self) -> &std::path::Path {
+        self.folder.path()
+    }
+
     fn connect(&self, database: &str) -> Option<Connection> {
         Connection::open(UnixStream::connect(self.folder.path().join(".s.PGSQL.5432")).ok()?, database)
     }
