@@ -30,4 +30,4 @@ SQLAlchemy and Django had "worked", but only a comparison of their reflection sh
 
 ## What is left
 
-`inspectdb` reads lengths and precisions from a result's description, which has none. An index cannot be renamed. `DROP CONSTRAINT` leaves the index of a `UNIQUE`. Django's own test suite has not been run.
+`inspectdb` reads lengths and precisions from a result's description, which has none. `drizzle-kit push` needs two more catalogues, `JOIN ... USING`, `LATERAL` and `regtype[]` in the interpreter, and ends without a message. Sequelize's `sync({ alter: true })` fails at an enumeration's `USING (...)`. An index cannot be renamed. `DROP CONSTRAINT` leaves the index of a `UNIQUE`. Django's own test suite has not been run.
