@@ -2,6 +2,7 @@
 //!
 //! `TROTH_STATEMENTS` sets how many to run, and `TROTH_SEED` the first seed.
 
+mod audits;
 mod computed_writes;
 mod foreign_keys;
 mod letters;
