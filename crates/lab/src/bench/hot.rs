@@ -2,6 +2,7 @@
 //!
 //! Three of its writes in four are payments, and the fourth is a donation that covers one of them. Its grant lasts for
 //! most of the run, so the end shows both that payments are refused and that none slips through.
+//! All those writes change one group of a materialized view, which must end equal to the fund's entries.
 
 use super::{
     BenchError, Load, Percentiles,
@@ -9,11 +10,14 @@ use super::{
     histogram::Distribution,
     pacer::{OVERFLOW, Pacer, Turn},
 };
-use crate::{openhand, openhand::Keys};
+use crate::{
+    openhand,
+    openhand::{Keys, OpenhandError},
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Instant};
-use troth_client::{LightClient, Limits, Outcome, Servers, Transacted, Transaction, Unsent};
+use troth_client::{LightClient, Limits, Outcome, PagedQuery, Servers, Transacted, Transaction, Unsent};
 use troth_model::{Datum, Ending, Reason, SecretKey};
 use troth_testkit::workload::Stream;
 
@@ -26,6 +30,8 @@ const TRIES_MAX: u32 = 8;
 const PHONES: usize = 10_000;
 const BALANCE: &str = "SELECT sum(amount) FILTER (WHERE kind = 'donation') - sum(amount) FILTER (WHERE kind = 'payment') \
                        FROM entries WHERE fund = ";
+/// No fund has a greater id. An index would have to show the totals of all funds, so a server proves this from a view.
+const GROUP: &str = "SELECT fund, count(*), sum(amount) FROM entries GROUP BY fund ORDER BY fund DESC LIMIT 1";
 
 /// What keeps a payment from overdrawing the fund.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,8 +68,10 @@ pub struct HotReport {
     pub first_failure: Option<String>,
     /// In cents, after any transaction in the fund's proven history. It must not be negative.
     pub lowest_balance: i64,
-    /// Entries that differ from what their writers were told. There must be none.
+    /// Entries that differ from what their writers were told, and one more if the group's totals differ from theirs. There must be none.
     pub mismatched: u64,
+    /// The view or the index that proved the group's totals.
+    pub group_proven_by: String,
 }
 
 pub(super) struct HotFund {
@@ -187,6 +195,11 @@ impl HotFund {
             Some(*balance)
         });
         let found = BTreeSet::from_iter(rows.iter().map(|row| integer(&row[1]) as u64));
+        let totals = [FUND.into(), rows.len() as i128, rows.iter().map(|row| integer(&row[3])).sum()];
+        let phone = &self.phones[0];
+        let is_group_wrong = openhand::ask(phone, GROUP).await?.rows != [totals.map(Datum::Integer)];
+        let mut explaining = PagedQuery::explaining(openhand::plan(phone, GROUP)?, &phone.catalogue());
+        let explained = phone.complete(&mut explaining).await.map_err(OpenhandError::from)?;
         let Record { report, waits, committed, failed, paid, given, declined } = &*self.record.lock();
         let per_s = |count: &u64| *count as f64 / self.load.schedule.seconds() as f64;
         Ok(HotReport {
@@ -196,7 +209,9 @@ impl HotFund {
             wait_ms: Some(waits.percentiles()),
             failed: failed.len() as u64,
             lowest_balance: balances.min().unwrap_or(0) as i64,
-            mismatched: found.symmetric_difference(committed).filter(|id| !failed.contains(id)).count() as u64,
+            mismatched: found.symmetric_difference(committed).filter(|id| !failed.contains(id)).count() as u64
+                + u64::from(is_group_wrong),
+            group_proven_by: explained[0][1].to_string(),
             ..report.clone()
         })
     }

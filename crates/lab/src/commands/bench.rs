@@ -247,7 +247,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Ledger::new(seed, Scale { ids: args.ids, has_versions, has_history: args.history, ..Scale::full(args.rows) });
     let load = args.load(ledger.scale())?;
     let rules = match (args.work, args.hot_fund) {
-        (Work::Openhand, None | Some(Payments::Insert)) => Rules::Audited,
+        (Work::Openhand, None) => Rules::Audited,
+        (Work::Openhand, Some(payments)) => Rules::Hot { is_solvent: matches!(payments, Payments::Insert) },
         _ => Rules::Plain,
     };
     // Before the run, which a mistaken path must not waste.

@@ -235,6 +235,7 @@ fn inserts_and_guarded_payments_never_conflict_and_never_overdraw_a_hot_fund() {
         let fund = &report(&format!("--rows-per-s 250 --hot-fund {way}"))["hot_fund"];
         assert_eq!([&fund["aborts"], &fund["failed"], &fund["mismatched"], &fund["lowest_balance"]], [0; 4], "{fund}");
         assert!(fund["payments_made"].as_u64() > Some(400) && fund["payments_declined"].as_u64() > Some(0), "{fund}");
+        assert_eq!(fund["group_proven_by"], "fund_totals");
     }
 }
 
