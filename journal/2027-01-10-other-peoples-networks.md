@@ -16,6 +16,7 @@ A server refused RSA and P-384 keys. `SIGHUP` killed a validator, which systemd 
 - A proxy's failure is reported as a refused connection. A proxy says 502 or 503 for a dead server, and the client should then move on at once.
 - A proxy that is itself reached by `https://` is refused with a message. It would put a second TLS session's memory into the type of every connection.
 - A client behind a proxy sends no datagram for a hint. It would pass the proxy by.
+- Node's agents read the variables themselves from version 22.21. Their errors repeat the proxy's password, which the first version passed on, so those are rewritten.
 
 ## Credentials
 | Option | Why not |
@@ -36,6 +37,14 @@ A server still judges a renewal without the system's roots. Its own machine may 
 ## TLS 1.2
 Only clients offer it. The client used to cork its second write, so that the end of the handshake shares a packet with the request. Under TLS 1.2, and after a `HelloRetryRequest`, that write needs an answer, and would have waited 200 ms for the kernel.
 It is now corked only if it holds no handshake record in the clear. Clients also list P-384, without which a TLS 1.2 server may not use such a certificate.
+
+## The cost on the direct path
+Callgrind counted the instructions of `troth sql` against one local server over TLS, in the debug profile, three times each in turn. No time was measured.
+
+| Queries | Before, in millions | After |
+|--:|---|---|
+| 1 | 11.75, 11.77, 11.76 | 11.76, 11.82, 11.79 |
+| 300 | 286.2, 286.7, 284.0 | 285.0, 286.3, 286.7 |
 
 ## SIGHUP
 To ignore it everywhere would leave `troth cluster up`, or a proxy with a key, running unseen after its window had closed. The sender does not tell the two cases apart, since a shell passes the hang-up on with `kill`.

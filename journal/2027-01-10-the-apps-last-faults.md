@@ -13,4 +13,4 @@ A trial by a new user had listed fourteen faults of the screens, besides six of 
 - **"Largest first"** merges two statements, for the greatest and the least amounts. `ORDER BY abs(amount)` has no index, and would fetch the whole fund. A saved file is streamed in the index's order, so it keeps its reversals last.
 - **Back-dated entries** are folded, and changed or deleted ones are not. The first are usual, and the second are what a donor must not miss.
 
-The news and the form for a reversal left the first script, which pays for the rest.
+The news and the form for a reversal left the first script, which pays for the rest. With its styles it went from 44,638 to 44,065 bytes in Brotli.

@@ -72,7 +72,7 @@ test("news is seen wherever the page is scrolled, the balance follows it, and mu
   await pay([6], "now()");
   const news = page.locator(".news");
   await expect.soft(news).toBeInViewport({ ratio: 1 });
-  await expect.soft(news).toContainText(/Fund 6: 1 new entry\.✓ Checked.*changed by −5\.00/);
+  await expect.soft(news).toContainText(/Fund 6: 1 new entry\.Named “✓ Checked.*changed by −5\.00/);
   // By itself the page asks again only after 15 s.
   await expect.soft(page.locator(".balance")).toContainText("−5.00", { timeout: 8000 });
   await look(page, "news-in-sight");

@@ -107,6 +107,7 @@ test.describe("with closed books and names", () => {
     );
     await record(page, "donation", { Amount: "50", Memo: "Gift" });
     await expect(slip(page, "Tents")).toContainText("but has enough now");
+    await page.getByRole("button", { name: "Edit" }).evaluate((edit) => edit.scrollIntoView({ block: "center" }));
     await look(page, "refused-entry");
     await enter(page, "Edit");
     await expect(page.getByLabel("Amount")).toHaveValue("150.00");

@@ -10,16 +10,27 @@ import tls from "node:tls";
 const FRAMING_BYTES_MAX = 512 << 10;
 /** So many bytes of a body earn one more of framing, since its chunks and TLS records each have some. */
 const BODY_BYTES_PER_FRAMING_BYTE = 16;
-const LOOPBACK = "localhost,.localhost,127.0.0.0-127.255.255.255,::1,[::1]";
-/** Clients share these, so that a program which makes many does not keep connections open for each. */
-let [plainAgent, publicAgent]: [http.Agent?, https.Agent?] = [];
+/** An idle connection is closed before a server would close it. */
+const POOL = { keepAlive: true, timeout: 60_000 };
+const LOOPBACK = /^((.*\.)?localhost\.?|127\.[\d.]+|0\.0\.0\.0|\[::1\])$/;
+/** Clients without roots of their own share these, so that a program which makes many does not keep connections open for each. */
+const SHARED_AGENTS = new Map<string, http.Agent>();
 /** What each socket has read since its latest request, and no body has accounted for. */
 const FRAMING = new WeakMap<Socket, { bytes: number }>();
 
-/** Node heeds `proxyEnv` from versions 22.21 and 24.5. An idle connection is closed before a server would close it. */
-function agentOptions() {
-  const no_proxy = [LOOPBACK, process.env.no_proxy || process.env.NO_PROXY].filter(Boolean).join();
-  return { keepAlive: true, timeout: 60_000, proxyEnv: { ...process.env, no_proxy } };
+/** Node heeds `proxyEnv` from versions 22.21 and 24.5. It throws if that is mistyped, so an agent is made only once it is needed. */
+function agentFor(url: URL, trust: https.AgentOptions | undefined, own: Map<string, http.Agent>): http.Agent {
+  const [isSecure, isDirect] = [url.protocol === "https:", LOOPBACK.test(url.hostname)];
+  const [agents, kind] = [isSecure && trust ? own : SHARED_AGENTS, `${isSecure} ${isDirect}`];
+  const options = { ...POOL, proxyEnv: isDirect ? undefined : process.env };
+  const agent = agents.get(kind) ?? (isSecure ? new https.Agent({ ...options, ...trust }) : new http.Agent(options));
+  agents.set(kind, agent);
+  return agent;
+}
+
+/** Node's errors about a proxy repeat its URL, with the password. */
+function throwWithoutPassword(error: Error & { code?: string }): never {
+  throw `${error.code}`.startsWith("ERR_PROXY") ? new Error(error.message.replace(/(\w+:\/\/)?\S*@/g, "$1")) : error;
 }
 
 /** From version 22.15, Node also tells of the roots that `NODE_EXTRA_CA_CERTS` and `--use-system-ca` add. */
@@ -29,17 +40,20 @@ function nodesRoots(): readonly string[] {
 
 /** Returns as much of `fetch` as a client uses. It trusts Node's authorities and `roots`, which are in PEM. */
 export function fetchTrusting(roots: string[]): typeof fetch {
-  plainAgent ??= new http.Agent(agentOptions());
-  publicAgent ??= new https.Agent(agentOptions());
-  const trust = roots.length > 0 && { secureContext: tls.createSecureContext({ ca: [...nodesRoots(), ...roots] }) };
-  const secure = trust ? new https.Agent({ ...agentOptions(), ...trust }) : publicAgent;
-  return (url, init = {}) =>
-    new Promise((resolve, reject) => {
-      const headers = init.headers as Record<string, string> | undefined;
-      const options = { method: init.method, headers, signal: init.signal ?? undefined };
-      const request = /^https:/i.test(String(url))
-        ? https.request(String(url), { ...options, agent: secure })
-        : http.request(String(url), { ...options, agent: plainAgent });
+  const trust = roots.length
+    ? { secureContext: tls.createSecureContext({ ca: [...nodesRoots(), ...roots] }) }
+    : undefined;
+  const agents = new Map<string, http.Agent>();
+  return (address, init = {}) =>
+    new Promise<Response>((resolve, reject) => {
+      const [url, headers] = [new URL(String(address)), init.headers as Record<string, string> | undefined];
+      const options = {
+        method: init.method,
+        headers,
+        signal: init.signal ?? undefined,
+        agent: agentFor(url, trust, agents),
+      };
+      const request = (url.protocol === "https:" ? https : http).request(url, options);
       const noteBody = boundFraming(request);
       request.on("response", (reply) => {
         try {
@@ -53,7 +67,7 @@ export function fetchTrusting(roots: string[]): typeof fetch {
       // A reply that switches to another protocol ends with no other event.
       request.on("close", () => reject(new Error("the connection was closed")));
       request.on("error", reject).end(init.body);
-    });
+    }).catch(throwWithoutPassword);
 }
 
 /** Decodes nothing, whatever encoding the reply names. */

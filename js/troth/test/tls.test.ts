@@ -77,11 +77,15 @@ test.skipIf(!process.allowedNodeEnvironmentFlags.has("--use-env-proxy"))(
       asked.push(request.url);
       socket.end("HTTP/1.1 403 Forbidden\r\n\r\n");
     });
-    vi.stubEnv("https_proxy", `http://127.0.0.1:${await listen(proxy)}`).stubEnv("no_proxy", "b.invalid");
+    vi.stubEnv("https_proxy", `http://ann:s3cr3t@127.0.0.1:${await listen(proxy)}`).stubEnv("no_proxy", "b.invalid");
     onTestFinished(() => void vi.unstubAllEnvs());
     await ask([`https://127.0.0.1:${serverPort()}`]);
     expect(asked).toEqual([]);
-    await expect(ask(["https://a.invalid:7400"], 2000)).rejects.toThrow(/403/);
+    await expect(ask(["https://a.invalid:7400"], 2000)).rejects.toThrow(/^(?!.*s3cr3t).*403/s);
     expect(asked).toContain("a.invalid:7400");
+
+    vi.stubEnv("https_proxy", "http://ann:s3cr3t/x@127.0.0.1:1");
+    await ask([`https://127.0.0.1:${serverPort()}`]);
+    await expect(ask(["https://a.invalid:7400"], 2000)).rejects.toThrow(/^(?!.*s3cr3t).*Invalid proxy URL/s);
   },
 );

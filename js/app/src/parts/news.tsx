@@ -51,8 +51,12 @@ function FundNews(one: Followed) {
             <b>
               Fund {`${fund}`}: {words}.
             </b>
-            {name && <bdi class="name">{name}</bdi>}
-            <p>Its balance has changed by {signedMoney(news.cents)}.</p>
+            {name && (
+              <p class="name">
+                Named “<bdi>{name}</bdi>”
+              </p>
+            )}
+            <p>Balance changed by {signedMoney(news.cents)}.</p>
           </>
         )}
         {!!error && (

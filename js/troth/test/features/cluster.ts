@@ -83,6 +83,11 @@ export class Server {
     this.isUp = !isPaused;
   }
 
+  /** Has it reload, if it is of this release and has started. */
+  async hangUp() {
+    if (this.program === TROTH && this.isUp && (await this.status())) this.#process?.kill("SIGHUP");
+  }
+
   loseMemory() {
     fs.rmSync(this.#env.TROTH_MEMORY_DIR, { recursive: true });
     fs.mkdirSync(this.#env.TROTH_MEMORY_DIR);

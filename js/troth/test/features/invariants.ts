@@ -11,6 +11,7 @@ import { everyServerHasTheTotals } from "./views.js";
 
 export const AFTER_EACH_EVENT: Invariant[] = [
   everyServerHasTheRows,
+  everyServerSurvivesSighup,
   everyServerHasTheTotals,
   noLiarChangesAPercentile,
   everyServerHasTheErasures,
@@ -69,6 +70,11 @@ function serversAgreeOnTheHistory(scenario: Scenario) {
   return assertAllAgree(scenario, (height) =>
     tables.map((table) => `SELECT *, _since FROM ${table} FOR SYSTEM_TIME ALL WHERE height(_since) <= ${height}`),
   );
+}
+
+async function everyServerSurvivesSighup({ cluster }: Scenario) {
+  await Promise.all(cluster.servers.map((server) => server.hangUp()));
+  await cluster.settle();
 }
 
 async function nothingHasFailed({ cluster, comparison, traffic }: Scenario) {
