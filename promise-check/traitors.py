@@ -26,7 +26,7 @@ NOTARIZE, NULLIFY, FINALIZE = 0, 1, 2
 BLOCK_DOMAIN = 17
 FIRST_PORT, PEER_PORTS = 7600, f"{PEER_PORT}-{PEER_PORT + 10}"
 SO_ORIGINAL_DST = 80
-EVIDENCE_VIEW = 12  # from this view of each epoch, one peer is sent two votes of one view
+EVIDENCE_VIEW = 12  # from this view of each epoch, one peer is sent two votes of a view that the traitor leads
 
 
 class Forger:
@@ -55,7 +55,9 @@ class Forger:
                 data = self.lie("block", channel, epoch, second)
         elif channel == VOTES and message[0] != NULLIFY and epoch - 1 in self.last_headers and is_deceived:
             view = wire.read_varint(message, 2)[0]
-            if view >= EVIDENCE_VIEW and self.witnesses.setdefault(epoch, peer) == peer:
+            # The engine keeps no evidence of votes that come after a view's quorum. A leader's own come before it.
+            is_early = is_on_other_side and (epoch, view) in self.second_blocks
+            if view >= EVIDENCE_VIEW and is_early and self.witnesses.setdefault(epoch, peer) == peer:
                 yield data
             if is_on_other_side or (epoch, view) not in self.second_blocks:
                 data = self.lie("vote", channel, epoch, self.false_vote(epoch, view, message))
