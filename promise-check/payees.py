@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from clients import Client
-from cluster import SERVERS, url
-from common import now, threads
+from cluster import SERVERS, address, url
+from common import call, now, threads
 from evolution import Members
 from scenarios import EVERYONE, cut_power, damage, kill, restore, scenario
 
@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 OWNERS = range(10, 16)
 WINDOW_S = 55  # members can erase for a minute
-SCRUBBED_WITHIN_S = 90
+SCRUBBED_WITHIN_S, METRICS_PORT = 400, 7475
 NAME = re.compile(rb"payee-[0-9a-f]{20}")
 ALTERATIONS = """ALTER TABLE payees RENAME note TO remark; ALTER TABLE payees DROP COLUMN spare;
     ALTER TABLE payees ALTER amount TYPE BIGINT; ALTER TABLE payees ADD COLUMN region BIGINT NOT NULL DEFAULT 3"""
@@ -101,14 +101,23 @@ def names_in_state(run: "Run", server: int) -> set[str]:
     return {name.decode() for name in found}
 
 
+def unscrubbed(server: int) -> float:
+    metrics = call(f"http://{address(server)}:{METRICS_PORT}", "/metrics")[1].decode()
+    return float(re.findall(r"(?m)^troth_unscrubbed_erasures\S* (\S+)", metrics)[0])
+
+
 def await_scrubs(run: "Run", erased: set[str]) -> None:
-    end = now() + SCRUBBED_WITHIN_S
-    for server in SERVERS:
-        while (names := names_in_state(run, server)) & erased and now() < end:
-            run.wait(2)
-        if not names:
-            raise RuntimeError(f"no name at all was found in the files of server {server}")
-        run.record.probe(93, "a scrub leaves no erased value in a validator's state", not names & erased, [server, len(names & erased)])
+    """The files are searched as soon as a validator says that its scrubs have ended."""
+    began, waiting = now(), set(SERVERS)
+    while waiting and now() < began + SCRUBBED_WITHIN_S:
+        for server in [i for i in waiting if not unscrubbed(i)]:
+            waiting.remove(server)
+            if not (names := names_in_state(run, server)):
+                raise RuntimeError(f"no name at all was found in the files of server {server}")
+            run.record.probe(93, "a scrub leaves no erased value in a validator's state", not names & erased, [server, sorted(names & erased)[:5]])
+        run.wait(1)
+    run.say(f"the scrubs went on for {now() - began:.0f} s after the load")
+    run.record.probe(93, "every scrub ends", not waiting, sorted(waiting))
 
 
 def enact(run: "Run", members: Members, changes: str, **fields: object) -> None:
@@ -123,7 +132,9 @@ def payees(run: "Run") -> None:
     cluster = run.cluster
     for i in SERVERS:
         settings = cluster[i].folder / "settings.toml"
-        settings.write_text(re.sub("(?m)^# scrub_after_s = .*", "scrub_after_s = 5", settings.read_text()))
+        text = re.sub("(?m)^# scrub_after_s = .*", "scrub_after_s = 5", settings.read_text())
+        text = re.sub("(?m)^# save_interval_ms = .*", "save_interval_ms = 250", text)  # a scrub pauses for 64 saves at a time
+        settings.write_text(re.sub("(?m)^metrics_listen = .*", f'metrics_listen = "0.0.0.0:{METRICS_PORT}"', text))
     run.start()
     work, members = Payees(run), Members(run)
 

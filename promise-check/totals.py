@@ -1,17 +1,21 @@
 """Totals from materialized views, percentiles and popular queries, which are also read from the last known state in halts."""
 
 import random
+import threading
+import time
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from clients import Client
 from cluster import MIRRORS, SERVERS, url
-from common import Record, digest, now, threads
+from common import Record, call, digest, now, threads
 from evolution import Members
+from liar import Front
 from scenarios import EVERYONE, cut_power, damage, kill, others, restore, scenario, shuffled
 from workload import DONORS, FUNDS, MONTH, YEAR, Workload
 
 if TYPE_CHECKING:
+    from check import Findings
     from run import Run
 
 HALT_S = 22
@@ -125,4 +129,32 @@ def totals(run: "Run") -> None:
     shuffled(run, (halt, 4), (halt, 6), (cut_power, 12, 1, 3), (restore, 1, 2, MIRRORS), (damage, "state"), (kill, 3))
 
 
+def late_sign(run: "Run") -> None:
+    """In a halt, a client's only server is busy, then shows its old header, and then falls silent. The client must keep its timeout."""
+    run.start(load=False)
+    run.stop.set()
+    run.cluster.kill(dead := run.pick(6))
+    run.wait(12)
+    began = now()
+
+    def relay(path: str, body: bytes) -> Any:
+        if now() < began + 7:
+            return 429, b'{"status":429,"title":"no","code":"busy","detail":"no"}'
+        if not shown.is_set():
+            reply = call(url(others(dead)[0]), path, body)
+            shown.set()
+            return reply
+        return time.sleep(60)
+
+    shown = threading.Event()
+    client = Client(run, run.record, "dated", via=[Front(0, relay).url], flags=["--last-known"], timeout=20)
+    run.record(k="dated", **client.ask("SELECT count(*) FROM funds")[1], reaches_all=False)
+    client.stop()
+
+
+def outlasts_its_timeout(found: "Findings") -> bool:
+    return bool(found.promises() == [11])
+
+
+scenario("features", liars=0, fails_so=outlasts_its_timeout)(late_sign)
 scenario("features", work=Totals, vouches=False, founding=lambda _: ["--schema", OPENHANDS_VIEWS])(totals)
