@@ -11,3 +11,7 @@ CREATE INDEX payments_by_amount ON entries (magnitude(amount), at) INCLUDE (char
 
 -- A busy fund's totals by day or week. It holds every row, and so costs as much as several of the others.
 CREATE INDEX entries_by_fund_and_day ON entries (fund, kind, month(at), day(at), at) INCLUDE (amount, charity);
+
+-- A fund by its name, and the funds with the greatest budgets. Each otherwise takes every fund's row. Entries pay nothing for these.
+CREATE INDEX funds_by_name ON funds (name);
+CREATE INDEX funds_by_budget ON funds (budget);
