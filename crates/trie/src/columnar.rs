@@ -48,10 +48,27 @@ const ZSTD: u8 = 161;
 
 /// A page has at most 24 rows, and a tail 31.
 const GROUP_ROWS_MAX: usize = 32;
+/// Longer values of a group only make a vector grow.
+const USUAL_GROUP_BYTES_MAX: usize = 1 << 10;
 const ROWS_MAX: usize = crate::rule::SEGMENT_WEIGHT as usize;
 /// A segment's rows take under 100 KB, but its seals grow with the columns that are summarised.
 const IMAGE_BYTES_MAX: usize = 16 << 20;
 const MALFORMED: Malformed = Malformed("packed image");
+
+/// How hard packing tries to save room. A reader need not know it.
+#[derive(Clone, Copy)]
+struct Care {
+    zstd_level: i32,
+    /// A code of integers is tried on all rows if its sample takes at most so many bits a row more than the best one's.
+    doubt_bits: usize,
+}
+
+impl Care {
+    /// For images. Level 3 leaves short texts a tenth longer, and level 12 saves 4% more in eight times as long.
+    const LASTING: Self = Self { zstd_level: 5, doubt_bits: 1 };
+    /// For rows that are read once and then deleted.
+    const PASSING: Self = Self { zstd_level: 1, doubt_bits: 0 };
+}
 
 /// A packed image whose rows have not been decoded.
 pub struct Columnar {
@@ -91,7 +108,7 @@ pub fn pack(shape: &Shape, image: &[u8]) -> Option<Vec<u8>> {
     by_columns(shape, image).ok().filter(gives_it_back).or_else(|| {
         let mut packed = vec![ZSTD];
         wire::put_varint(&mut packed, image.len() as u64);
-        packed.extend(zstandard::compress(image)?);
+        packed.extend(zstandard::compress(image, Care::LASTING)?);
         Some(packed).filter(gives_it_back)
     })
 }
@@ -131,7 +148,7 @@ fn by_columns(shape: &Shape, image: &[u8]) -> Result<Vec<u8>, Malformed> {
     if items.is_empty() || groups.iter().any(|(rows, _)| rows.len() > GROUP_ROWS_MAX) {
         return Err(MALFORMED);
     }
-    write(shape, &items, &groups, image.len())
+    write(shape, &items, &groups, image.len(), Care::LASTING)
 }
 
 /// The first form of `items`. Each of the `groups` has its rows and its seal, and the last one is the tail.
@@ -140,20 +157,23 @@ fn write(
     items: &[Item],
     groups: &[(Range<usize>, &[u8])],
     image_bytes: usize,
+    care: Care,
 ) -> Result<Vec<u8>, Malformed> {
     let filled = groups.iter().map(|(rows, _)| rows.clone()).filter(|rows| !rows.is_empty());
-    let mut streams = Vec::from_iter(filled.map(|rows| (rows, BitWriter::default())));
-    let fields = Fields::of(shape, items, &Vec::from_iter(streams.iter().map(|(rows, _)| rows.start)))?;
+    let mut streams = Vec::from_iter(filled.map(|rows| (rows, BitWriter::with_capacity(USUAL_GROUP_BYTES_MAX))));
+    let fields = Fields::of(shape, items, &Vec::from_iter(streams.iter().map(|(rows, _)| rows.start)), care)?;
     let (mut codes, mut varying) = (Vec::new(), vec![0]);
-    for (field, values) in fields.values.iter().enumerate().skip(1) {
-        integers::encode(&fields.values[..=field], &varying, &mut streams, &mut codes);
-        if field >= LEADING_FIELDS && values.iter().any(|&value| value != values[0]) {
+    for field in 1..fields.values.len() {
+        if integers::encode(&fields.values[..=field], &varying, care, &mut streams, &mut codes)
+            && field >= LEADING_FIELDS
+        {
             varying.push(field);
         }
     }
     let streams = Vec::from_iter(streams.into_iter().map(|(_, stream)| stream.finish()));
 
-    let mut packed = vec![COLUMNS];
+    let mut packed = Vec::with_capacity(image_bytes / 2);
+    packed.push(COLUMNS);
     wire::put_varint(&mut packed, image_bytes as u64);
     wire::put_varint(&mut packed, groups.len() as u64 - 1);
     for (number, (rows, seal)) in groups.iter().enumerate() {
@@ -164,7 +184,7 @@ fn write(
         wire::put_bytes(&mut packed, seal);
     }
     wire::put_bytes(&mut packed, &Vec::from_iter(fields.kinds.iter().map(|&kind| kind as u8)));
-    packed.extend([fields.strings, codes].into_iter().chain(streams).flatten());
+    [fields.strings, codes].iter().chain(&streams).for_each(|part| packed.extend_from_slice(part));
     Ok(packed)
 }
 

@@ -8,8 +8,8 @@ pub const NARROW_BITS_MAX: u8 = 56;
 #[derive(Default)]
 pub struct BitWriter {
     bytes: Vec<u8>,
-    /// The bits that follow `bytes`. There are fewer than 64.
-    held: u128,
+    /// The bits that follow `bytes`. There are fewer than 8.
+    held: u64,
     held_bits: u8,
 }
 
@@ -33,21 +33,46 @@ pub fn mask_of(width: u8) -> u64 {
 }
 
 impl BitWriter {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
     /// `number` must fit in `width` bits.
     #[inline(always)]
     pub fn put(&mut self, number: u64, width: u8) {
-        self.held |= u128::from(number) << self.held_bits;
-        self.held_bits += width;
-        if self.held_bits >= 64 {
-            self.bytes.extend_from_slice(&(self.held as u64).to_le_bytes());
-            self.held >>= 64;
-            self.held_bits -= 64;
+        if width > 0 {
+            self.put_all(&[number], &[width]);
         }
+    }
+
+    /// The same for up to 32 numbers. Each takes one store, and no branch unless it is wider than [`NARROW_BITS_MAX`].
+    #[inline(always)]
+    pub fn put_all(&mut self, numbers: &[u64], widths: &[u8]) {
+        let (mut buffer, mut length) = ([0; PADDING_BYTES], 0);
+        let (mut held, mut held_bits) = (self.held, self.held_bits);
+        let mut put_narrow = |number: u64, width: u8| {
+            held |= number << held_bits;
+            held_bits += width;
+            buffer[length..length + 8].copy_from_slice(&held.to_le_bytes());
+            length += usize::from(held_bits / 8);
+            held >>= held_bits & !7;
+            held_bits %= 8;
+        };
+        for (&number, &width) in numbers.iter().zip(widths) {
+            if width <= NARROW_BITS_MAX {
+                put_narrow(number, width);
+            } else {
+                put_narrow(number & mask_of(32), 32);
+                put_narrow(number >> 32, width - 32);
+            }
+        }
+        self.bytes.extend_from_slice(&buffer[..length]);
+        (self.held, self.held_bits) = (held, held_bits);
     }
 
     /// Fills the last byte with zeros.
     pub fn finish(mut self) -> Vec<u8> {
-        self.bytes.extend_from_slice(&self.held.to_le_bytes()[..self.held_bits.div_ceil(8).into()]);
+        self.bytes.extend((self.held_bits > 0).then_some(self.held as u8));
         self.bytes
     }
 }

@@ -6,7 +6,9 @@
 //!       | 161 varint(the length of the rows) the zstd frame of the rows, each after its length
 //! ```
 
-use super::{COLUMNS, Columnar, GROUP_ROWS_MAX, MALFORMED, ROWS_MAX, ZSTD, at_most, buffer_for, write, zstandard};
+use super::{
+    COLUMNS, Care, Columnar, GROUP_ROWS_MAX, MALFORMED, ROWS_MAX, ZSTD, at_most, buffer_for, write, zstandard,
+};
 use crate::{Shape, run::Item};
 use troth_model::{
     Malformed,
@@ -43,13 +45,13 @@ fn by_columns(shape: &Shape, rows: &[&[u8]], plain_bytes: usize) -> Result<Vec<u
     let items = Vec::from_iter(rows.iter().map(|row| Item::new(row, 0)));
     let starts = (0..rows.len()).step_by(GROUP_ROWS_MAX).chain([rows.len()]);
     let groups = Vec::from_iter(starts.map(|start| (start..rows.len().min(start + GROUP_ROWS_MAX), &[][..])));
-    write(shape, &items, &groups, plain_bytes)
+    write(shape, &items, &groups, plain_bytes, Care::PASSING)
 }
 
 fn compressed(plain: &[u8]) -> Option<Vec<u8>> {
     let mut piece = vec![ZSTD];
     wire::put_varint(&mut piece, plain.len() as u64);
-    piece.extend(zstandard::compress(plain)?);
+    piece.extend(zstandard::compress(plain, Care::PASSING)?);
     Some(piece)
 }
 

@@ -4,13 +4,13 @@
 //! two halves of its mask of columns that are not NULL. Each column then adds its own, as its [`Kind`] says. A NULL
 //! repeats the value before it.
 
-use super::{MALFORMED, strings};
-use crate::{Shape, run::Item};
+use super::{Care, MALFORMED, strings};
+use crate::{Shape, run::Item, varint};
 use std::ops::Range;
 use troth_model::{
-    Cell, Domain, Malformed, digest,
-    row::{self, Cells},
+    ColumnId, Domain, Malformed, digest,
     system::headers,
+    wire::{self, Reader},
 };
 
 pub const FORK_FIELD: usize = 1;
@@ -48,6 +48,7 @@ pub struct Fields {
     pub values: Vec<Vec<i64>>,
     /// The encoded strings of each field that has them.
     pub strings: Vec<u8>,
+    care: Care,
 }
 
 impl Kind {
@@ -73,54 +74,58 @@ impl Kind {
 
 impl Fields {
     /// `starts` has the first row of each group.
-    pub fn of(shape: &Shape, items: &[Item], starts: &[usize]) -> Result<Self, Malformed> {
-        let rows =
-            items.iter().map(|item| row::decode_as_stored(&shape.table, item.row)).collect::<Result<Vec<_>, _>>()?;
+    pub fn of(shape: &Shape, items: &[Item], starts: &[usize], care: Care) -> Result<Self, Malformed> {
         let mut forks = Vec::from_iter(items.iter().map(|item| i64::from(item.fork)));
         // A group's first fork is stored with its seal, and is far from the others.
         starts.iter().rev().for_each(|&row| forks[row] = forks[(row + 1).min(items.len() - 1)]);
-        let mask = |row: &Cells| row.iter().rev().fold(0, |mask, cell| mask << 1 | u128::from(*cell != Cell::Null));
-        let masks = Vec::from_iter(rows.iter().map(mask));
+        // All rows are read a column at a time, so that no varint waits for the one before it.
+        let mut readers = Vec::from_iter(items.iter().map(|item| Reader(item.row)));
+        let mut masks = Vec::with_capacity(items.len());
+        for reader in &mut readers {
+            masks.push(reader.wide()?);
+        }
         let [low, high] = [0, 64].map(|shift| masks.iter().map(|mask| (mask >> shift) as i64).collect());
+        let (in_any, in_all) = masks.iter().fold((0, u128::MAX), |(any, all), mask| (any | mask, all & mask));
         let values = vec![(0..items.len() as i64).collect(), forks, low, high];
 
-        let mut fields = Self { kinds: Vec::new(), values, strings: Vec::new() };
-        for column in 0..shape.table.columns.len() {
-            let cells = Vec::from_iter(rows.iter().map(|row| row[column]));
-            let is_header = shape.id.table == headers::TABLE
-                && cells.iter().all(|cell| matches!(cell, Cell::Bytes(bytes) if bytes.len() == HEADER_BYTES));
-            let kind = match cells.iter().find(|&&cell| cell != Cell::Null) {
-                None => Kind::Absent,
-                Some(Cell::Bytes(_)) if is_header => Kind::Header,
-                Some(Cell::Bytes(_)) => Kind::Bytes,
-                Some(_) if column < 2 => Kind::Version,
-                Some(_) => Kind::Integer,
+        let mut fields = Self { kinds: Vec::new(), values, strings: Vec::new(), care };
+        for (place, column) in shape.table.columns.iter().enumerate() {
+            let bit = 1 << place;
+            let present = readers.iter_mut().zip(&masks).filter(|&(_, mask)| mask & bit != 0);
+            let kind = if in_any & bit == 0 {
+                Kind::Absent
+            } else if column.kind.holds_bytes() {
+                let mut strings = Vec::with_capacity(items.len());
+                for (reader, _) in present {
+                    strings.push(reader.bytes()?);
+                }
+                let is_header = |string: &&[u8]| string.len() == HEADER_BYTES;
+                if shape.id.table == headers::TABLE && in_all & bit != 0 && strings.iter().all(is_header) {
+                    fields.add_headers(&strings, starts);
+                    Kind::Header
+                } else {
+                    let numbers = strings::encode(&strings, care, &mut fields.strings);
+                    fields.values.push(filled(numbers, &masks, bit));
+                    Kind::Bytes
+                }
+            } else {
+                let mut integers = Vec::with_capacity(items.len());
+                for (reader, _) in present {
+                    integers.push(wire::from_zigzag(varint::read(reader)?));
+                }
+                let integers = filled(integers, &masks, bit);
+                if place < ColumnId::HIDDEN {
+                    fields.values.push(integers.iter().map(|version| version >> POSITION_BITS).collect());
+                    fields.values.push(integers.iter().map(|version| version & ((1 << POSITION_BITS) - 1)).collect());
+                    Kind::Version
+                } else {
+                    fields.values.push(integers);
+                    Kind::Integer
+                }
             };
-            fields.add(kind, &cells, starts);
+            fields.kinds.push(kind);
         }
-        Ok(fields)
-    }
-
-    fn add(&mut self, kind: Kind, cells: &[Cell], starts: &[usize]) {
-        let integers =
-            || filled(cells.iter().map(|cell| if let Cell::Int(value) = cell { Some(*value) } else { None }));
-        let strings =
-            || Vec::from_iter(cells.iter().map(|cell| if let Cell::Bytes(bytes) = cell { Some(*bytes) } else { None }));
-        self.kinds.push(kind);
-        match kind {
-            Kind::Absent => {}
-            Kind::Integer => self.values.push(integers()),
-            Kind::Version => {
-                let split = |version: i64| (version >> POSITION_BITS, version & ((1 << POSITION_BITS) - 1));
-                let (heights, positions) = integers().into_iter().map(split).unzip();
-                self.values.extend([heights, positions]);
-            }
-            Kind::Bytes => {
-                let numbers = self.add_strings(&strings());
-                self.values.push(filled(numbers.into_iter()));
-            }
-            Kind::Header => self.add_headers(&Vec::from_iter(strings().into_iter().flatten()), starts),
-        }
+        readers.into_iter().try_for_each(Reader::finish).map(|()| fields)
     }
 
     fn add_headers(&mut self, headers: &[&[u8]], starts: &[usize]) {
@@ -143,16 +148,20 @@ impl Fields {
     /// Returns the number of each string that is given.
     fn add_strings(&mut self, values: &[Option<&[u8]>]) -> Vec<Option<i64>> {
         let given = Vec::from_iter(values.iter().flatten().copied());
-        let mut numbers = strings::encode(&given, &mut self.strings).into_iter();
+        let mut numbers = strings::encode(&given, self.care, &mut self.strings).into_iter();
         values.iter().map(|value| value.and_then(|_| numbers.next())).collect()
     }
 }
 
-/// Gives each gap the value before it, or else the first.
-fn filled(values: impl Iterator<Item = Option<i64>> + Clone) -> Vec<i64> {
-    let first = values.clone().flatten().next().unwrap_or(0);
-    Vec::from_iter(values.scan(first, |last, value| {
-        *last = value.unwrap_or(*last);
-        Some(*last)
+/// A value for each row, from those `given` for the rows whose mask has this `bit`. Each other row gets the value before it,
+/// or else the first.
+fn filled(given: Vec<i64>, masks: &[u128], bit: u128) -> Vec<i64> {
+    if given.len() == masks.len() {
+        return given;
+    }
+    let mut count = 0;
+    Vec::from_iter(masks.iter().map(|mask| {
+        count += usize::from(mask & bit != 0);
+        given[count.saturating_sub(1)]
     }))
 }

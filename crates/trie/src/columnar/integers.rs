@@ -11,12 +11,17 @@
 //!
 //! The selectors of a group come before its distances, so that finding each distance takes only an addition. No group
 //! depends on another. All arithmetic wraps, so every sequence of values has a code.
+//!
+//! Predictors are compared on a sample of the rows, and only those that do about best are tried on all of them.
 
 use super::{
-    GROUP_ROWS_MAX, MALFORMED, ROWS_MAX,
+    Care, GROUP_ROWS_MAX, MALFORMED, ROWS_MAX,
     bits::{BitReader, BitWriter, NARROW_BITS_MAX, mask_of, width_of},
 };
-use std::{cmp::Reverse, ops::Range};
+use fearless_simd::{Level, dispatch};
+use foldhash::HashMapExt;
+use smallvec::SmallVec;
+use std::ops::Range;
 use troth_model::{
     Malformed,
     wire::{self, Reader},
@@ -72,87 +77,174 @@ struct Candidate {
     bits: usize,
 }
 
+/// A way to code a field, with roughly the bits that the sampled rows would take.
+#[derive(Clone, Copy)]
+struct Guess {
+    bits: usize,
+    predictor: u8,
+    /// The field and the slope of a line.
+    line: (usize, i64),
+    /// The median residual, if distances are to be signed.
+    middle: Option<i64>,
+}
+
+type Sample<T> = SmallVec<[T; SAMPLED_ROWS]>;
+
 /// Chooses a code for the last of `fields`, and appends it to `codes` and each group's values to that group's stream.
-/// `varying` lists the earlier fields that are not constant.
-pub fn encode(fields: &[Vec<i64>], varying: &[usize], groups: &mut [(Range<usize>, BitWriter)], codes: &mut Vec<u8>) {
+/// `varying` lists the earlier fields that are not constant. It returns whether this one varies.
+pub fn encode(
+    fields: &[Vec<i64>],
+    varying: &[usize],
+    care: Care,
+    groups: &mut [(Range<usize>, BitWriter)],
+    codes: &mut Vec<u8>,
+) -> bool {
     let values = fields.last().expect("there is a field to encode");
-    let starts = Vec::from_iter(groups.iter().map(|(rows, _)| rows.start));
-    let Candidate { code, distances, .. } = choose(values, fields, varying, &starts);
+    dispatch!(Level::new(), _ => encode_values(values, fields, varying, care, groups, codes))
+}
+
+#[inline(always)]
+fn encode_values(
+    values: &[i64],
+    fields: &[Vec<i64>],
+    varying: &[usize],
+    care: Care,
+    groups: &mut [(Range<usize>, BitWriter)],
+    codes: &mut Vec<u8>,
+) -> bool {
+    let (least, greatest) = bounds(values);
+    if least == greatest {
+        let (predictor, widths) = (Predictor::Nothing, [0; _]);
+        IntegerCode { predictor, centre: least, is_signed: false, selector_bits: 0, widths }.write(codes);
+        return false;
+    }
+    let width = width_of(greatest.wrapping_sub(least) as u64);
+    let mut best = None::<Candidate>;
+    for guess in best_guesses(values, fields, varying, groups.len() * usize::from(width), care.doubt_bits) {
+        let (predictor, residuals, further_bits) = match (guess.predictor, guess.line) {
+            (NOTHING, _) => (Predictor::Nothing, values.to_vec(), 0),
+            (PREVIOUS, _) => {
+                let mut steps = values.to_vec();
+                for (step, before) in steps[1..].iter_mut().zip(values) {
+                    *step = step.wrapping_sub(*before);
+                }
+                // These are not stored, and should not widen the code.
+                let usual = median(sampled_rows(values.len()).map(|row| steps[row]));
+                groups.iter().for_each(|(rows, _)| steps[rows.start] = usual);
+                (Predictor::Previous { least, width }, steps, groups.len() * usize::from(width))
+            }
+            (_, (field, slope)) => {
+                let off_line = values.iter().zip(&fields[field]).map(|(y, &x)| y.wrapping_sub(times(slope, x)));
+                (Predictor::Line { field, slope }, off_line.collect(), 64)
+            }
+        };
+        Candidate::new(predictor, residuals, guess.middle, further_bits).replace_longer(&mut best);
+    }
+    if best.as_ref().is_some_and(|best| best.bits > 10 * values.len())
+        && let Some(dictionary) = dictionary(values)
+    {
+        dictionary.replace_longer(&mut best);
+    }
+
+    let Candidate { code, distances, .. } = best.expect("there is a guess");
     code.write(codes);
+    let [first, second, third, _] = code.widths;
     for (rows, stream) in groups {
         let mut distances = &distances[rows.clone()];
         if let Predictor::Previous { least, width } = code.predictor {
             stream.put(values[rows.start].wrapping_sub(least) as u64, width);
             distances = &distances[1..];
         }
-        let selector = |distance: u64| code.widths.iter().take_while(|&&width| width < width_of(distance)).count();
-        distances.iter().for_each(|&distance| stream.put(selector(distance) as u64, code.selector_bits));
-        distances.iter().for_each(|&distance| stream.put(distance, code.widths[selector(distance)]));
+        let (mut selectors, mut widths) = (0, [0; GROUP_ROWS_MAX]);
+        for (&distance, own_width) in distances.iter().zip(&mut widths).rev() {
+            let width = width_of(distance);
+            let selector = usize::from(first < width) + usize::from(second < width) + usize::from(third < width);
+            selectors = selectors << code.selector_bits | selector as u64;
+            *own_width = code.widths[selector];
+        }
+        stream.put(selectors, code.selector_bits * distances.len() as u8);
+        stream.put_all(distances, &widths);
     }
+    true
 }
 
-fn choose(values: &[i64], fields: &[Vec<i64>], varying: &[usize], starts: &[usize]) -> Candidate {
-    let (least, greatest) = bounds(values);
-    let plain = Candidate::new(Predictor::Nothing, values.to_vec(), 0);
-    if least == greatest {
-        return plain;
-    }
-    let width = width_of(greatest.wrapping_sub(least) as u64);
-    let sampled = Vec::from_iter((1..values.len()).step_by(values.len().div_ceil(SAMPLED_ROWS)));
-    let cost = |residual: &dyn Fn(usize) -> i64| sampled_bits(sampled.iter().map(|&row| residual(row)));
-    let step = |row: usize| values[row].wrapping_sub(values[row.saturating_sub(1)]);
-    let off_line = |field: usize, slope, row: usize| values[row].wrapping_sub(times(slope, fields[field][row]));
-    let plain_cost = cost(&|row| values[row]);
+fn sampled_rows(rows: usize) -> impl Iterator<Item = usize> {
+    (1..rows).step_by(rows.div_ceil(SAMPLED_ROWS))
+}
 
-    let previous = (cost(&step) < plain_cost).then(|| {
-        let mut steps = Vec::from_iter((0..values.len()).map(step));
-        // These are not stored, and should not widen the code.
-        let usual = median(sampled.iter().map(|&row| steps[row]));
-        starts.iter().for_each(|&row| steps[row] = usual);
-        Candidate::new(Predictor::Previous { least, width }, steps, starts.len() * usize::from(width))
-    });
+/// The ways that are worth trying on all the rows. `first_bits` is what the first values of the groups take by themselves.
+#[inline(always)]
+fn best_guesses(
+    values: &[i64],
+    fields: &[Vec<i64>],
+    varying: &[usize],
+    first_bits: usize,
+    doubt_bits: usize,
+) -> SmallVec<[Guess; 6]> {
+    let rows = Sample::from_iter(sampled_rows(values.len()));
+    let share = |bits: usize| bits * rows.len() / values.len();
+    let plain = Guess::both(NOTHING, (0, 0), rows.iter().map(|&row| values[row]), 0);
+    let steps = rows.iter().map(|&row| values[row].wrapping_sub(values[row - 1]));
+    let mut guesses = SmallVec::<[Guess; 6]>::from_slice(&plain);
+    guesses.extend(Guess::both(PREVIOUS, (0, 0), steps, share(first_bits)));
+    let fewest = |guesses: &[Guess]| guesses.iter().map(|guess| guess.bits).fold(usize::MAX, usize::min);
 
     let (first, near) = varying.split_at(varying.len().min(2));
-    let lines = first.iter().chain(near.iter().rev().take(NEAR_FIELDS)).map(|&field| {
-        let slope = slope(&fields[field], values);
-        (if slope == 0 { usize::MAX } else { cost(&|row| off_line(field, slope, row)) }, field, slope)
-    });
-    let line = lines.min().filter(|&(cost, ..)| cost < plain_cost).map(|(_, field, slope)| {
-        let residuals = (0..values.len()).map(|row| off_line(field, slope, row)).collect();
-        Candidate::new(Predictor::Line { field, slope }, residuals, 64)
-    });
-
-    let best = [previous, line].into_iter().flatten().fold(plain, Candidate::or_shorter);
-    let may_repay_dictionary = best.bits > 10 * values.len();
-    may_repay_dictionary.then(|| dictionary(values)).flatten().into_iter().fold(best, Candidate::or_shorter)
+    let mut best_line = None::<[Guess; 2]>;
+    for &field in first.iter().chain(near.iter().rev().take(NEAR_FIELDS)) {
+        let Some(slope) = slope(&fields[field], values) else { continue };
+        let off_line = rows.iter().map(|&row| values[row].wrapping_sub(times(slope, fields[field][row])));
+        let line = Guess::both(LINE, (field, slope), off_line, share(64));
+        best_line = best_line.filter(|best| fewest(best) <= fewest(&line)).or(Some(line));
+    }
+    guesses.extend(best_line.into_iter().flatten());
+    let most = fewest(&guesses) + rows.len() * doubt_bits;
+    guesses.retain(|guess| guess.bits <= most);
+    guesses.truncate(if doubt_bits == 0 { 1 } else { usize::MAX });
+    guesses
 }
 
 /// Returns `None` if over half of the values are distinct.
 fn dictionary(values: &[i64]) -> Option<Candidate> {
-    let mut places = foldhash::HashMap::<i64, i64>::default();
+    // Counting distinct hashes of 12 bits shows that for most fields, and is far quicker than the table.
+    let mut hashes = [0u64; 64];
+    for &value in values {
+        let hash = (value as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 52;
+        hashes[hash as usize / 64] |= 1 << (hash % 64);
+    }
+    if 2 * hashes.iter().map(|bits| bits.count_ones() as usize).sum::<usize>() > values.len() {
+        return None;
+    }
+    let mut places = foldhash::HashMap::<i64, i64>::with_capacity(values.len() / 2 + 1);
     for &value in values {
         *places.entry(value).or_default() += 1;
         if 2 * places.len() > values.len() {
             return None;
         }
     }
-    let mut distinct = Vec::from_iter(places.keys().copied());
-    distinct.sort_unstable_by_key(|&value| (Reverse(places[&value]), value));
+    let mut counted = Vec::from_iter(places.iter().map(|(&value, &count)| (-count, value)));
+    counted.sort_unstable();
+    let distinct = Vec::from_iter(counted.into_iter().map(|(_, value)| value));
     places.extend(distinct.iter().copied().zip(0..));
     let bytes: usize = distinct.iter().map(|&value| crate::varint::length(wire::to_zigzag(value))).sum();
     let residuals = values.iter().map(|value| places[value]).collect();
-    Some(Candidate::new(Predictor::Dictionary(distinct.into()), residuals, 8 * bytes))
+    Some(Candidate::new(Predictor::Dictionary(distinct.into()), residuals, None, 8 * bytes))
 }
 
-/// The median slope between rows that lie far apart, so that a few outliers do not move it.
-fn slope(xs: &[i64], ys: &[i64]) -> i64 {
+/// The median slope between rows that lie far apart, so that a few outliers do not move it. There is none if the slopes
+/// around it differ by more than it.
+fn slope(xs: &[i64], ys: &[i64]) -> Option<i64> {
     const PAIRS: usize = 7;
-    median((0..PAIRS).map(|pair| {
+    let mut pairs: [_; PAIRS] = std::array::from_fn(|pair| {
         let one = pair * xs.len() / PAIRS;
-        let other = (one + xs.len() / 2) % xs.len();
-        let rise = (i128::from(ys[other]) - i128::from(ys[one])) << SLOPE_FRACTION_BITS;
-        rise.checked_div(i128::from(xs[other]) - i128::from(xs[one])).unwrap_or(0) as i64
-    }))
+        let other = Some(one + xs.len() / 2).filter(|&other| other < xs.len()).unwrap_or(one / 2);
+        let [rise, run] = [ys, xs].map(|values| values[other].wrapping_sub(values[one]));
+        (if run == 0 { 0.0 } else { rise as f64 / run as f64 }, rise, run)
+    });
+    pairs.sort_unstable_by(|one, other| one.0.total_cmp(&other.0));
+    let [.., (below, ..), (rough, rise, run), (above, ..), _, _] = pairs;
+    let slope = (above - below < rough.abs()).then(|| (i128::from(rise) << SLOPE_FRACTION_BITS) / i128::from(run));
+    slope.map(|slope| slope as i64)
 }
 
 #[inline(always)]
@@ -160,46 +252,50 @@ fn times(slope: i64, x: i64) -> i64 {
     ((i128::from(slope) * i128::from(x)) >> SLOPE_FRACTION_BITS) as i64
 }
 
+#[inline(always)]
 fn bounds(values: &[i64]) -> (i64, i64) {
     values.iter().fold((i64::MAX, i64::MIN), |(least, greatest), &value| (least.min(value), greatest.max(value)))
 }
 
 fn median(values: impl Iterator<Item = i64>) -> i64 {
-    let mut values = smallvec::SmallVec::<[i64; SAMPLED_ROWS]>::from_iter(values.take(SAMPLED_ROWS));
+    let mut values = Sample::from_iter(values.take(SAMPLED_ROWS));
     let middle = values.len() / 2;
     *values.select_nth_unstable(middle).1
 }
 
-/// Roughly the bits that these residuals take.
-fn sampled_bits(residuals: impl Iterator<Item = i64> + Clone) -> usize {
-    let centre = median(residuals.clone());
-    residuals.map(|residual| usize::from(width_of(wire::to_zigzag(residual.wrapping_sub(centre))))).sum()
-}
-
 /// The selector's bits and the widths with which `distances` take the fewest bits, and that number of bits.
-fn best_widths(distances: impl Iterator<Item = u64>) -> (u8, [u8; WIDTHS_MAX], usize) {
-    let mut counts = [0; 65];
-    distances.for_each(|distance| counts[usize::from(width_of(distance))] += 1);
+#[inline(always)]
+fn best_widths(distances: &[u64]) -> (u8, [u8; WIDTHS_MAX], usize) {
+    // Neighbours mostly have the same width, and would wait for each other at one counter.
+    let mut counts = [[0u32; 4]; 65];
+    for (row, &distance) in distances.iter().enumerate() {
+        counts[usize::from(width_of(distance))][row % 4] += 1;
+    }
     // Each width that occurs, and how many distances fit in it.
-    let fitting = (0..).zip(counts).filter(|&(_, count)| count > 0).scan(0, |all, (width, count): (u8, usize)| {
-        *all += count;
-        Some((width, *all))
-    });
-    let fitting = Vec::from_iter(fitting);
-    let &(widest, all) = fitting.last().expect("a field has a value");
+    let (mut fitting, mut all) = (SmallVec::<[(u8, usize); 65]>::new(), 0);
+    for (width, counts) in (0..).zip(counts) {
+        if counts != [0; 4] {
+            all += counts.iter().sum::<u32>() as usize;
+            fitting.push((width, all));
+        }
+    }
+    let fitting = &fitting[..];
+    let &(widest, _) = fitting.last().expect("a field has a value");
 
     // For each of those, the best widths so far for the distances that fit in it.
-    let mut best =
-        Vec::from_iter(fitting.iter().map(|&(width, count)| (usize::from(width) * count, [width; WIDTHS_MAX])));
+    let alone = fitting.iter().map(|&(width, count)| (usize::from(width) * count, [width; WIDTHS_MAX]));
+    let best = &mut SmallVec::<[_; 65]>::from_iter(alone)[..];
     let mut chosen = (0, [widest; WIDTHS_MAX], usize::from(widest) * all);
     for added in 1..WIDTHS_MAX {
         for (last, &(width, count)) in fitting.iter().enumerate().rev() {
-            for below in 0..last {
-                let bits = best[below].0 + usize::from(width) * (count - fitting[below].1);
-                if bits < best[last].0 {
-                    best[last] = (bits, best[below].1);
-                    best[last].1[added..].fill(width);
-                }
+            // With the place in the same number as the bits, finding the fewest takes no branch.
+            let mut fewest = usize::MAX;
+            for (below, (best, fitting)) in best[..last].iter().zip(fitting).enumerate() {
+                fewest = fewest.min((best.0 + usize::from(width) * (count - fitting.1)) << 8 | below);
+            }
+            if fewest >> 8 < best[last].0 {
+                best[last] = (fewest >> 8, best[fewest & 0xff].1);
+                best[last].1[added..].fill(width);
             }
         }
         let selector_bits = width_of(added as u64);
@@ -212,28 +308,46 @@ fn best_widths(distances: impl Iterator<Item = u64>) -> (u8, [u8; WIDTHS_MAX], u
     chosen
 }
 
-impl Candidate {
-    /// `further_bits` is what the predictor itself stores.
-    fn new(predictor: Predictor, residuals: Vec<i64>, further_bits: usize) -> Self {
-        let middle = median(residuals.iter().copied().step_by(residuals.len().div_ceil(SAMPLED_ROWS)));
-        let distances = |centre: i64, is_signed| {
-            let differences = residuals.iter().map(move |residual| residual.wrapping_sub(centre));
-            differences.map(move |difference| if is_signed { wire::to_zigzag(difference) } else { difference as u64 })
-        };
-        let (least, greatest) = bounds(&residuals);
-        let centres = [(least, false), (middle, true)].into_iter().take(if least == greatest { 1 } else { 2 });
-        let centred = centres.map(|(centre, is_signed)| (centre, is_signed, best_widths(distances(centre, is_signed))));
-        let (centre, is_signed, (selector_bits, widths, bits)) =
-            centred.min_by_key(|&(.., (.., bits))| bits).expect("there is a centre");
-        Self {
-            distances: distances(centre, is_signed).collect(),
-            code: IntegerCode { predictor, centre, is_signed, selector_bits, widths },
-            bits: bits + further_bits,
+impl Guess {
+    /// With distances from the least of the sampled `residuals`, and from their median.
+    #[inline(always)]
+    fn both(predictor: u8, line: (usize, i64), residuals: impl Iterator<Item = i64>, further_bits: usize) -> [Self; 2] {
+        let residuals = Sample::from_iter(residuals);
+        let (least, middle) = (bounds(&residuals).0, median(residuals.iter().copied()));
+        let (mut unsigned_bits, mut signed_bits) = (further_bits, further_bits);
+        for residual in residuals {
+            unsigned_bits += usize::from(width_of(residual.wrapping_sub(least) as u64));
+            signed_bits += usize::from(width_of(wire::to_zigzag(residual.wrapping_sub(middle))));
         }
+        [(unsigned_bits, None), (signed_bits, Some(middle))].map(|(bits, middle)| Self {
+            bits,
+            predictor,
+            line,
+            middle,
+        })
+    }
+}
+
+impl Candidate {
+    /// Distances are from `middle`, or else from the least residual. `further_bits` is what the predictor itself stores.
+    #[inline(always)]
+    fn new(predictor: Predictor, residuals: Vec<i64>, middle: Option<i64>, further_bits: usize) -> Self {
+        let is_signed = middle.is_some();
+        let centre = if let Some(middle) = middle { middle } else { bounds(&residuals).0 };
+        let mut distances = Vec::from_iter(residuals.into_iter().map(i64::cast_unsigned));
+        for distance in &mut distances {
+            let difference = distance.cast_signed().wrapping_sub(centre);
+            *distance = if is_signed { wire::to_zigzag(difference) } else { difference as u64 };
+        }
+        let (selector_bits, widths, bits) = best_widths(&distances);
+        let code = IntegerCode { predictor, centre, is_signed, selector_bits, widths };
+        Self { code, distances, bits: bits + further_bits }
     }
 
-    fn or_shorter(self, other: Self) -> Self {
-        if other.bits < self.bits { other } else { self }
+    fn replace_longer(self, best: &mut Option<Self>) {
+        if best.as_ref().is_none_or(|best| self.bits < best.bits) {
+            *best = Some(self);
+        }
     }
 }
 
@@ -388,7 +502,7 @@ fn every_kind_of_sequence_comes_back_and_a_regular_one_takes_few_bits() {
     for (case, (values, bits_max)) in cases.into_iter().enumerate() {
         let spans = [0..1, 1..33].into_iter().chain((33..ROWS).step_by(24).map(|start| start..ROWS.min(start + 24)));
         let (mut groups, mut code) = (Vec::from_iter(spans.map(|rows| (rows, BitWriter::default()))), Vec::new());
-        encode(&[xs.clone(), values.clone()], &[0], &mut groups, &mut code);
+        encode(&[xs.clone(), values.clone()], &[0], Care::LASTING, &mut groups, &mut code);
         let code = IntegerCode::read(&mut Reader(&code), 1).unwrap();
         let mut bits = 0;
         for (rows, stream) in groups {

@@ -10,8 +10,9 @@
 //!
 //! No dictionary is shared between images, so a value is gone once its images are.
 
-use super::{IMAGE_BYTES_MAX, MALFORMED, ROWS_MAX, at_most, span_of, zstandard};
+use super::{Care, IMAGE_BYTES_MAX, MALFORMED, ROWS_MAX, at_most, span_of, zstandard};
 use fearless_simd::{Level, dispatch, prelude::*, u8x64};
+use foldhash::HashMapExt;
 use smallvec::{SmallVec, smallvec};
 use std::{mem, ops::Range, sync::OnceLock};
 use troth_model::{
@@ -59,9 +60,9 @@ pub struct OpenStrings<'a> {
 }
 
 /// Appends the values to `out`, and returns the number of each.
-pub fn encode(values: &[&[u8]], out: &mut Vec<u8>) -> Vec<i64> {
-    let mut known = foldhash::HashMap::default();
-    let mut distinct = Vec::new();
+pub fn encode(values: &[&[u8]], care: Care, out: &mut Vec<u8>) -> Vec<i64> {
+    let mut known = foldhash::HashMap::with_capacity(values.len());
+    let mut distinct = Vec::with_capacity(values.len());
     let number_of = |&value| {
         *known.entry(value).or_insert_with(|| {
             distinct.push(value);
@@ -76,26 +77,27 @@ pub fn encode(values: &[&[u8]], out: &mut Vec<u8>) -> Vec<i64> {
         numbers = (0..values.len() as i64).collect();
     }
 
-    write(&distinct, out);
+    write(&distinct, care, out);
     numbers
 }
 
-fn write(values: &[&[u8]], out: &mut Vec<u8>) {
+fn write(values: &[&[u8]], care: Care, out: &mut Vec<u8>) {
     // Text never holds a zero, and compresses a tenth better with one after each value than with a length before it.
-    let is_terminated = values.iter().all(|value| !value.contains(&0));
-    let mut list = Vec::new();
+    let mut list = Vec::with_capacity(values.iter().map(|value| value.len() + 1).sum());
     for value in values {
-        if is_terminated {
-            list.extend_from_slice(value);
-            list.push(0);
-        } else {
-            wire::put_bytes(&mut list, value);
-        }
+        list.extend_from_slice(value);
+        list.push(0);
+    }
+    let zeros = list.chunks(128).map(|chunk| chunk.iter().map(|&byte| u8::from(byte == 0)).sum::<u8>());
+    let is_terminated = zeros.map(usize::from).sum::<usize>() == values.len();
+    if !is_terminated {
+        list.clear();
+        values.iter().for_each(|value| wire::put_bytes(&mut list, value));
     }
     let first_length = values.first().map(|first| first.len());
     let even_length = first_length.filter(|&length| values.iter().all(|value| value.len() == length));
     let plain_bytes = even_length.map_or(list.len(), |length| length * values.len());
-    let frame = (plain_bytes > SAVED_BYTES_MIN).then(|| zstandard::compress(&list)).flatten();
+    let frame = (plain_bytes > SAVED_BYTES_MIN).then(|| zstandard::compress(&list, care)).flatten();
     let frame = frame.filter(|frame| frame.len() + SAVED_BYTES_MIN + plain_bytes / 8 <= plain_bytes);
 
     let mut put_head = |kind| {

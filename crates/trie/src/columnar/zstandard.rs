@@ -1,12 +1,9 @@
 //! Zstandard frames, with contexts that each thread keeps.
 
-use super::MALFORMED;
+use super::{Care, MALFORMED};
 use std::cell::RefCell;
 use troth_model::Malformed;
 use zstd::zstd_safe::{self, CCtx, DCtx};
-
-/// Level 3 leaves short texts a tenth longer, and level 12 saves 4% more in eight times as long.
-const LEVEL: i32 = 5;
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
@@ -14,9 +11,9 @@ thread_local! {
 }
 
 /// Fails only for lack of memory.
-pub fn compress(bytes: &[u8]) -> Option<Vec<u8>> {
+pub fn compress(bytes: &[u8], care: Care) -> Option<Vec<u8>> {
     let mut frame = Vec::with_capacity(zstd_safe::compress_bound(bytes.len()));
-    COMPRESSOR.with_borrow_mut(|context| context.compress(&mut frame, bytes, LEVEL)).ok().map(|_| frame)
+    COMPRESSOR.with_borrow_mut(|context| context.compress(&mut frame, bytes, care.zstd_level)).ok().map(|_| frame)
 }
 
 /// Decompresses exactly `length` bytes, into an empty vector.
