@@ -36,12 +36,12 @@ impl Groups {
     ) -> Result<Self, Malformed> {
         let shape = &schema.shapes[trie];
         let view = schema.view_in(trie).expect("the caller has found a view");
-        let table = &schema.shapes[schema.primary(shape.id.table)].table;
+        let primary = &schema.shapes[schema.primary(shape.id.table)];
         let of_task = |rows: &[_]| {
             let mut groups = Self::default();
-            let mut key = Vec::new();
+            let (mut row, mut key) = (row::Cells::new(), Vec::new());
             for bytes in rows {
-                let row = row::decode(table, AsRef::as_ref(bytes))?;
+                primary.read_row(AsRef::as_ref(bytes), &mut row)?;
                 let Some(group) = view.group_of(&row).filter(|_| build.is_none_or(|build| build.covers(shape, &row)))
                 else {
                     continue;

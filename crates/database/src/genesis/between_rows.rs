@@ -11,11 +11,9 @@ use crate::{
     State,
     execute::{Failure, rules, tables::Tables},
 };
+use foldhash::HashSet;
 use rayon::prelude::*;
-use std::{
-    collections::{BTreeSet, HashSet},
-    io,
-};
+use std::{collections::BTreeSet, io};
 use troth_model::{
     ColumnId, RuleKind, Table, TableId, Version,
     row::{self, Cells},
@@ -38,19 +36,21 @@ impl Sample {
     pub fn new(table: &Table) -> Self {
         let lists: Vec<_> = table.rules.iter().filter_map(|rule| columns_between_rows(&rule.kind)).collect();
         let columns = (!lists.is_empty()).then(|| BTreeSet::from_iter(lists.concat()));
-        Self { columns, seen: HashSet::new(), seen_bytes: 0, rows: Spill::default() }
+        Self { columns, seen: HashSet::default(), seen_bytes: 0, rows: Spill::default() }
     }
 
     /// `shape` is that of any of the table's tries.
     pub fn add(&mut self, shape: &Shape, rows: &[&[u8]], to: Destination, bytes_max: usize) -> io::Result<()> {
         let Some(columns) = &self.columns else { return Ok(()) };
-        let mut new = Vec::new();
+        let (mut new, mut row) = (Vec::new(), Cells::new());
         for &bytes in rows {
             if self.seen_bytes > bytes_max {
                 self.seen.clear();
                 self.seen_bytes = 0;
             }
-            let row = row::decode(&shape.table, bytes).unwrap_or_default();
+            if shape.read_row(bytes, &mut row).is_err() {
+                row.clear();
+            }
             let combination = row::encode(&columns.iter().map(|&column| row::cell(&row, column)).collect::<Cells>());
             let combination_bytes = combination.len() + ENTRY_BYTES;
             if self.seen.insert(combination) {
@@ -58,7 +58,7 @@ impl Sample {
                 new.push(bytes);
             }
         }
-        self.rows.add_run(shape, &new, to)
+        self.rows.add_run(shape, &new, to).and_then(|()| self.rows.sync())
     }
 
     pub fn check(mut self, state: &State, id: TableId, chunk_bytes: usize) -> Result<(), StateBuilderError> {

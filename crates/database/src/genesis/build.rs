@@ -1,6 +1,11 @@
 //! The second half of a load. Each trie's runs are merged on one thread, while others build the trie from left to right.
 
-use super::{StateBuilderError, sizes::Sizes, sorter::Merge, spill::Spill};
+use super::{
+    StateBuilderError,
+    sizes::Sizes,
+    sorter::{Entry, Merge},
+    spill::Spill,
+};
 use crate::{execute::rules, schema::Schema};
 use std::{
     iter,
@@ -8,7 +13,7 @@ use std::{
     thread,
 };
 use troth_model::row;
-use troth_trie::{Bulk, Change, Root, Shape, Storage, StoreError, Usage};
+use troth_trie::{Bulk, KeyBytes, Root, Shape, Storage, StoreError, Usage};
 
 /// Half of them are histories, which are mostly small.
 const TRIES_AT_ONCE: usize = 12;
@@ -54,7 +59,7 @@ impl Build<'_> {
             Some(merge.next_chunk(self.sizes.chunk_bytes)).filter(|chunk| !chunk.as_ref().is_ok_and(Vec::is_empty))
         });
         let mut bulk = Bulk::new(shape, self.storage);
-        let mut last_key = Vec::new();
+        let mut last_key = KeyBytes::new();
         thread::scope(|scope| {
             let (sender, receiver) = mpsc::sync_channel(0);
             scope.spawn(move || chunks.map(|chunk| sender.send(chunk)).take_while(Result::is_ok).count());
@@ -103,7 +108,7 @@ impl Build<'_> {
     }
 }
 
-fn check_distinct(shape: &Shape, last_key: &Vec<u8>, chunk: &[Change]) -> Result<(), StateBuilderError> {
+fn check_distinct(shape: &Shape, last_key: &KeyBytes, chunk: &[Entry]) -> Result<(), StateBuilderError> {
     let keys_before = [last_key].into_iter().chain(chunk.iter().map(|(key, _)| key));
     if let Some((_, (_, Some(bytes)))) = keys_before.zip(chunk).find(|(before, (key, _))| *before == key) {
         let row = row::decode(&shape.table, bytes).map_err(StoreError::from)?;

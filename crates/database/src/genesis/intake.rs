@@ -4,7 +4,7 @@ use super::{
     StateBuilderError,
     between_rows::Sample,
     sizes::Sizes,
-    sorter::{self, Packed},
+    sorter::{self, Packed, Selection},
     spill::{Destination, Spill},
 };
 use crate::schema::Schema;
@@ -103,13 +103,21 @@ impl Batch {
     ) -> Result<Runs, StateBuilderError> {
         let to = Destination { folder, block_bytes: sizes.block_bytes };
         let rows = Vec::from_iter(self.rows.iter().map(|eras| eras.each_ref().map(Packed::slices)));
-        // One index at a time, so that memory does not grow with their number.
+        // One index at a time, so that memory does not grow with their number. Each is sorted while the one before reaches the disk.
         let sort = || {
-            let tries = schema.shapes.iter().zip(&mut runs.by_trie).enumerate();
-            tries.filter(|(_, (shape, _))| shape.index().is_ready()).try_for_each(|(trie, (shape, spill))| {
+            let (mut selections, mut unsynced) = (<[Selection; 2]>::default(), None);
+            for (trie, (shape, spill)) in schema.shapes.iter().zip(&mut runs.by_trie).enumerate() {
                 let rows = &rows[usize::from(shape.id.table.0)][shape.id.era as usize];
-                sorter::add_run(schema, trie, rows, spill, to).map(|entries| runs.entries += entries)
-            })
+                if shape.index().is_ready() && !rows.is_empty() {
+                    let selection = &mut selections[shape.id.era as usize];
+                    let add_run = || sorter::add_run(schema, trie, selection.of(schema, trie, rows)?, spill, to);
+                    let (entries, synced) = rayon::join(add_run, || unsynced.map_or(Ok(()), Spill::sync));
+                    synced?;
+                    runs.entries += entries?;
+                    unsynced = Some(&*spill);
+                }
+            }
+            Ok::<_, StateBuilderError>(unsynced.map_or(Ok(()), Spill::sync)?)
         };
         let sample = || {
             let tables = (0..).map(TableId).zip(&rows).filter(|_| self.needs_checks);

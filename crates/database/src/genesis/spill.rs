@@ -58,9 +58,12 @@ impl Spill {
             run.push(Block::Disk { offset: self.file_bytes, length: bytes.len(), checksum: xxh3_64(&bytes) });
             self.file_bytes += bytes.len() as u64;
         }
-        // Dirty pages count against a container's memory, and cannot be reclaimed until they are written.
-        file.sync_data()?;
         Ok(run)
+    }
+
+    /// Call it after each run. Dirty pages count against a container's memory, and cannot be reclaimed until they are written.
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.iter().try_for_each(File::sync_data)
     }
 
     /// Each run can be read only once.
@@ -98,6 +101,15 @@ pub struct Run<'a> {
 
 impl Run<'_> {
     pub fn next_row(&mut self) -> io::Result<Option<&[u8]>> {
+        self.first_row(true)
+    }
+
+    pub fn peek_row(&mut self) -> io::Result<Option<&[u8]>> {
+        self.first_row(false)
+    }
+
+    #[inline]
+    fn first_row(&mut self, takes_it: bool) -> io::Result<Option<&[u8]>> {
         if self.at == self.block.len() {
             self.at = 0;
             self.block = match self.blocks.next() {
@@ -111,7 +123,9 @@ impl Run<'_> {
         }
         let mut reader = Reader(&self.block[self.at..]);
         let row = reader.bytes().map_err(io::Error::other)?;
-        self.at = self.block.len() - reader.0.len();
+        if takes_it {
+            self.at = self.block.len() - reader.0.len();
+        }
         Ok(Some(row))
     }
 
@@ -179,6 +193,7 @@ mod tests {
         let mut spill = Spill::default();
         let rows = Vec::from_iter(rows.iter().map(AsRef::as_ref));
         spill.add_run(shape, &rows, Destination { folder: Some(folder), block_bytes: 16 << 10 }).unwrap();
+        spill.sync().unwrap();
         spill
     }
 

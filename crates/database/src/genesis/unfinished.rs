@@ -41,6 +41,7 @@ pub fn with_unfinished_index(state: State, build: &Build, scratch: &Path) -> Res
             }
             let rows = Vec::from_iter(batch.iter().map(|bytes| &bytes[..]));
             sorter::add_run(schema, trie, &rows, &mut spill, to)?;
+            spill.sync()?;
         }
         roots[trie] = build.one(trie, spill)?;
     }
