@@ -45,9 +45,22 @@ impl Store for CountingStore {
 /// An insert looks up its key, which a filter now and then lets through to the disk.
 #[test]
 fn the_disk_is_asked_in_advance_for_all_that_inserts_and_deletes_read() {
+    every_read_is_announced("CREATE INDEX by_n ON notes (n)", |n| n % 50 == 0);
+}
+
+#[test]
+fn the_disk_is_asked_in_advance_for_the_groups_that_inserts_change_in_a_view() {
+    every_read_is_announced(
+        "CREATE MATERIALIZED VIEW by_n AS SELECT n, count(*) FROM notes WHERE n IS NOT NULL GROUP BY n",
+        |_| false,
+    );
+}
+
+/// `more_schema` is about the table `notes`, and `deletes` says which transactions of a block delete a row.
+fn every_read_is_announced(more_schema: &str, deletes: fn(i64) -> bool) {
     let member = SecretKey::from_seed([1; 32]);
     let mut schema = troth_sql::Schema::new();
-    schema.read("CREATE TABLE notes (id BIGINT PRIMARY KEY, n BIGINT); CREATE INDEX by_n ON notes (n)").unwrap();
+    schema.read(&format!("CREATE TABLE notes (id BIGINT PRIMARY KEY, n BIGINT); {more_schema}")).unwrap();
     let catalogue = schema.finish();
     let table = catalogue.find("notes").unwrap().0;
     let row = |id: i64| vec![id.into(), (id * 7907 % ROWS).into()];
@@ -58,9 +71,10 @@ fn the_disk_is_asked_in_advance_for_all_that_inserts_and_deletes_read() {
     genesis.finish().unwrap();
     let sign = |n: i64| {
         let id = 2 * (n * 7919 % ROWS);
-        let statements = vec![match n % 50 {
-            0 => Statement::Delete { table, condition: Condition::equal(ColumnId(2), id.into()) },
-            _ => Statement::Insert { table, rows: vec![row(id + 1)] },
+        let statements = vec![if deletes(n) {
+            Statement::Delete { table, condition: Condition::equal(ColumnId(2), id.into()) }
+        } else {
+            Statement::Insert { table, rows: vec![row(id + 1)] }
         }];
         Transaction { signer: member.public(), salt: [0; 16], expiry: Timestamp(9), reads: None, statements }
             .sign(Hash::default(), &member)

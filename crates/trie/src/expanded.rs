@@ -132,7 +132,7 @@ impl Expanded {
 
     /// The only row of this part that could have `key`, and the memory that decoding it has added.
     pub fn candidate(&self, key: &[u8]) -> Result<(&[u8], usize), Malformed> {
-        self.rows.candidate(key)
+        self.rows.candidate(self.pages.is_some().then(|| self.root()), key)
     }
 
     pub fn memory_bytes(&self) -> usize {

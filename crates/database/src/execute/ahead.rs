@@ -18,7 +18,7 @@ use std::{
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
-use troth_model::{Cell, SignedTransaction, Statement, TableId, Transaction, Value, row::Cells};
+use troth_model::{Cell, Era, SignedTransaction, Statement, TableId, Transaction, Value, row::Cells};
 use troth_trie::StoreError;
 
 /// What a row that is read ahead is reckoned to cost.
@@ -161,21 +161,36 @@ impl ReadAhead<'_> {
         rows.extend(parts.iter().flat_map(|part| part.new_rows(parent)));
         let routes = RouteBatch::find(parent, &rows, held_bytes);
 
-        let (mut reading, mut first_row) = (Vec::new(), 0);
+        let (schema, mut reading) = (&parent.0.schema, Vec::new());
+        let (mut first_row, mut key) = (0, Vec::new());
+        let mut start_reading = |reading: &mut Vec<_>, trie: usize, like: &[Cell]| {
+            key.clear();
+            schema.shapes[trie].key.write(like, Era::Live, &mut key);
+            parent.start_reading(trie, &key).map(|is_read| reading.extend(is_read.then(|| (trie, key.clone()))))
+        };
         for part in parts {
+            let (own_rows, most) = (first_row..first_row + part.rows.len(), reading.len() + UNPAID_ROWS_MAX);
+            first_row = own_rows.end;
             // An insert looks its key up too, and a filter lets a few of those through to the disk.
-            let doubtful = (first_row..first_row + part.rows.len()).filter(|&row| !routes.is_free(row));
+            let doubtful = own_rows.clone().filter(|&row| !routes.is_free(row));
             let inserted = doubtful.map(|row| (rows[row].table, rows[row].cells.clone()));
             let replaced = (part.rows.start == 0).then(|| replaced(parent, part.transaction)).into_iter().flatten();
             for (table, like) in replaced.chain(inserted).take(UNPAID_ROWS_MAX) {
-                if parent.start_reading(table, &like)? {
-                    reading.push((table, like));
+                start_reading(&mut reading, schema.primary(table), &like)?;
+            }
+            // It also replaces a group in each view. The look-up and the change then share one read, which needs no hashing.
+            for row in own_rows.filter(|&row| routes.is_routed(row)).map(|row| &rows[row]) {
+                for (trie, view) in schema.views(row.table) {
+                    if reading.len() < most
+                        && let Some(group) = &view.group_of(&row.cells)
+                    {
+                        start_reading(&mut reading, *trie, group)?;
+                    }
                 }
             }
-            first_row += part.rows.len();
         }
         let foreseen = foresight.add_up(rows.iter().map(|row| (row.table, &row.cells[..])));
-        reading.iter().try_for_each(|(table, like)| parent.read_ahead(*table, like))?;
+        reading.iter().try_for_each(|(trie, key)| parent.read_ahead(*trie, key))?;
         Ok((foreseen, routes))
     }
 }

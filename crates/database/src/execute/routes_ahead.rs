@@ -108,6 +108,11 @@ impl RouteBatch {
         self.primary_keys.push(primary_key);
     }
 
+    /// Whether the row at this position has routes. It is then paid for, and its values have their columns' types.
+    pub fn is_routed(&self, row: usize) -> bool {
+        self.primary_keys.get(row).is_some_and(Option::is_some)
+    }
+
     /// Whether the primary key of the row at this position is known to be free in the parent state.
     pub fn is_free(&self, row: usize) -> bool {
         let route = |&position: &u32| {

@@ -1,7 +1,8 @@
 //! The rows of a part: either all in one list, or in a packed image whose pages are decoded as readers reach them.
 
-use super::NodeRef;
+use super::{Kind, NodeRef};
 use crate::{
+    bits,
     columnar::Columnar,
     prefetch,
     run::{self, Item},
@@ -96,15 +97,23 @@ impl Rows {
         packed.list(packed.page_of(page)).map(|(_, added_bytes)| added_bytes)
     }
 
-    /// The only row that could have `key`, and the memory that finding it has added.
-    pub fn candidate(&self, key: &[u8]) -> Result<(&[u8], usize), Malformed> {
+    /// The only row that could have `key`, and the memory that finding it has added. The root of a `base` leads to its page.
+    pub fn candidate(&self, base: Option<NodeRef>, key: &[u8]) -> Result<(&[u8], usize), Malformed> {
         let (list, added_bytes) = match self {
             Self::Listed(list) => (list, 0),
             Self::Packed(packed) => {
                 packed.list(run::descend(packed.image.pages().iter().map(|page| page.fork), key))?
             }
         };
-        let position = run::descend(list.rows.windows(2).map(|row| row[0].fork), key);
+        let mut rows = 0..list.rows.len() - 1;
+        if let (Self::Listed(_), Some(mut node)) = (self, base) {
+            while node.kind() == Kind::Branch {
+                let sides = node.children();
+                node = sides[usize::from(bits::is_set(key, list.rows[usize::from(sides[1].rows().start)].fork.into()))];
+            }
+            rows = node.rows().start.into()..node.rows().end.into();
+        }
+        let position = rows.start + run::descend(list.rows[rows].iter().map(|row| row.fork), key);
         Ok((RowSpan { entries: &list.rows[position..][..2], bytes: &list.bytes }.bytes(), added_bytes))
     }
 
