@@ -64,9 +64,3 @@ pub use write::{
     builder::{TransactionBody, TransactionBuilder},
     session::{Action, Session},
 };
-
-/// Whether the variable `TROTH_OFF` names this mechanism.
-pub fn is_off(name: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TROTH_OFF").unwrap_or_default());
-    !OFF.is_empty() && OFF.split(',').any(|off| off == name)
-}

@@ -7,10 +7,6 @@
 //! failed, and the crowd leaves the servers as soon as a cache is back. It returns ever more rarely, since a cache may have failed
 //! for its load.
 //!
-//! A cache's time readings and blocks come from the servers, so it is late or lags whenever they are slow. A crowd that then went to
-//! them would keep them slow. So a cache gets more time while a publisher reports that. While it reports an overload, each query
-//! begins at a cache, even one that has just failed. Then, and on any return, a copy that lags will do if it is within the limit on age.
-//!
 //! Whoever runs a cache sees its queries, and anyone can tell by the time of a reply whether another client has just asked the
 //! same. So a query takes the detour only if all the columns that it compares are listed as public, or its caller says so.
 
@@ -117,18 +113,12 @@ impl<Q: Question> RequestTask<Q> {
             return None;
         }
         let query = self.question.query();
-        let is_overloaded = client.selector.is_hinted_overloaded(now.steady) && !crate::is_off("hint");
-        let is_last_resort = self.detour.tries_left == 0 || self.detour.tries_left == TRIES_MAX && is_overloaded;
-        let cache = client.caches.usable(is_last_resort, now.steady).find(|&cache| {
+        let cache = client.caches.usable(self.detour.tries_left == 0, now.steady).find(|&cache| {
             self.detour.is_any_query_public
                 || client.signature_cache.caches[cache].may_see(&query, &client.memory.catalogue)
         })?;
-        let CacheRequest { shared, beside, mut terms } =
-            client.cache_request(&self.question, self.detour.is_retry, now)?;
-        terms.terms.may_lag = (self.detour.tries_left == 0 || is_overloaded) && !crate::is_off("lag");
-        // The reading passes through a mirror, and then takes as long as a server's answer.
-        let slowness = 2 * client.selector.shared_delay(now.steady) * u32::from(!crate::is_off("hint"));
-        let patience = client.caches.patience(cache, client.limits.patience).max(slowness);
+        let CacheRequest { shared, beside, terms } = client.cache_request(&self.question, self.detour.is_retry, now)?;
+        let patience = client.caches.patience(cache, client.limits.patience);
         let late_at = ends.min(now.steady + patience + terms.terms.detour());
         let pause = client.selector.jitter(RETURN_PAUSE_MIN.max(now.steady - self.began));
         self.detour.return_at = Some(now.steady + pause);

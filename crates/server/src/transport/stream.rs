@@ -4,18 +4,17 @@
 use futures::poll;
 use socket2::SockRef;
 use std::{
-    future::poll_fn,
     io::{self, ErrorKind, Read, Write},
-    pin::{Pin, pin},
+    pin::pin,
     sync::Arc,
-    task::{Poll, ready},
+    task::Poll,
     time::Duration,
 };
 use tokio::{
     io::{AsyncWriteExt, Interest},
     net::TcpStream,
     task::coop::consume_budget,
-    time::{Sleep, sleep, sleep_until},
+    time::{sleep, sleep_until, timeout_at},
 };
 use troth_model::Nonce;
 
@@ -31,8 +30,6 @@ pub struct Stream {
     socket: TcpStream,
     session: Option<Box<Session>>,
     memory: SocketMemory,
-    /// For the next look at the socket's memory. A timer for each wait would be set and cleared twice in every request.
-    timer: Pin<Box<Sleep>>,
     /// Plaintext, of which the first `consumed` bytes have been used.
     received: Vec<u8>,
     consumed: usize,
@@ -63,8 +60,7 @@ impl Stream {
     fn from_parts(socket: TcpStream, session: Option<Box<Session>>, memory: SocketMemory) -> Self {
         // The runtime guesses that a new socket is readable.
         forget_readiness(&socket);
-        let timer = Box::pin(sleep(Duration::ZERO));
-        Self { socket, session, memory, timer, received: Vec::new(), consumed: 0, is_readable: false }
+        Self { socket, session, memory, received: Vec::new(), consumed: 0, is_readable: false }
     }
 
     pub fn detach(self) -> io::Result<Detached> {
@@ -225,18 +221,11 @@ impl Stream {
 
     /// Takes the runtime's next announcement that bytes have arrived, or that the client has hung up.
     async fn next_event(&mut self) -> io::Result<()> {
-        poll_fn(|task| {
-            while self.socket.poll_read_ready(task).is_pending() {
-                let Some(due) = self.memory.next_look() else { return Poll::Pending };
-                if self.timer.deadline() != due {
-                    self.timer.as_mut().reset(due);
-                }
-                ready!(self.timer.as_mut().poll(task));
-                self.memory.look(&self.socket);
-            }
-            Poll::Ready(())
-        })
-        .await;
+        while let Some(due) = self.memory.next_look()
+            && timeout_at(due, self.socket.readable()).await.is_err()
+        {
+            self.memory.look(&self.socket);
+        }
         if self.socket.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(ErrorKind::ConnectionAborted.into());
         }

@@ -85,8 +85,6 @@ impl Class {
     pub fn wait_max(self) -> Option<Duration> {
         match self {
             Self::Write => None,
-            Self::NewConnection if troth_client::is_off("reset") => None,
-            Self::Blocks | Self::Query | Self::BusyConnection if troth_client::is_off("busy") => None,
             Self::Blocks | Self::Query | Self::BusyConnection => Some(QUERY_WAIT_MAX),
             Self::NewConnection => Some(WAIT_MAX),
         }
@@ -252,7 +250,7 @@ impl<T> State<T> {
 
 fn take_next<T>(line: &mut Line<T>, now: Instant) -> Option<(Ticket, Waiting<T>)> {
     let (&(class, _), oldest) = line.first_key_value()?;
-    if now.duration_since(oldest.since) <= BURST || troth_client::is_off("newest") {
+    if now.duration_since(oldest.since) <= BURST {
         return line.pop_first();
     }
     let (&newest, _) = line.range(..(class, u64::MAX)).next_back()?;

@@ -70,7 +70,7 @@ impl LinkThrottle {
         self.stepped_at = now;
         self.attempts *= (-elapsed.as_secs_f64()).exp();
         let least = (THROTTLE_CONNECTIONS_MIN / self.attempts).clamp(LINK_SHARE_MIN, 1.0);
-        let seems_full = (self.is_link_full)() && !troth_client::is_off("link");
+        let seems_full = (self.is_link_full)();
         self.full_steps = self.full_steps * (-elapsed.div_duration_f64(LINK_MEMORY)).exp() + f64::from(seems_full);
         let is_usual = self.full_steps < 1.0 && !self.is_active();
         self.loss.observe((self.count_segments)(), elapsed, is_usual);

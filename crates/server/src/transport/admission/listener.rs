@@ -164,7 +164,7 @@ impl Listener {
         }
         if !is_saturated && !pending_connections.are_short_of_places() {
             sleep(RECHECK).await;
-        } else if !troth_client::is_off("search") && !self.has_bystanders() && self.searched_at.is_none_or(|at| at.elapsed() >= SEARCH_INTERVAL) {
+        } else if !self.has_bystanders() && self.searched_at.is_none_or(|at| at.elapsed() >= SEARCH_INTERVAL) {
             self.searched_at = Some(Instant::now());
         } else {
             self.phase = Phase::Draining { room: pending_connections.room_in_memory() };
@@ -179,9 +179,7 @@ impl Listener {
             self.phase = Phase::Draining { room: room - 1 };
             return Some(accepted);
         }
-        if !troth_client::is_off("pause") {
-            self.port.pause();
-        }
+        self.port.pause();
         (self.on_pause)();
         self.phase = Phase::Paused { since: Instant::now() };
         None
@@ -205,7 +203,6 @@ impl Listener {
     fn admits(&mut self, address: IpAddr, pending_connections: &PendingConnections) -> bool {
         let address_prefix = AddressPrefix::from(address);
         if self.has_bystanders()
-            && !troth_client::is_off("frequent")
             && self.bystander != Some(address_prefix)
             && pending_connections.turns_away(address_prefix)
         {
@@ -214,7 +211,7 @@ impl Listener {
         // An operator on this machine must still get its status.
         if !address.to_canonical().is_loopback() {
             self.link_throttle.note_connection();
-            if !troth_client::is_off("start") && !self.throttle.admits() {
+            if !self.throttle.admits() {
                 return false;
             }
         }
@@ -259,7 +256,7 @@ impl Listener {
         let now = Instant::now();
         self.flooders.retain(|_, found_at| now - *found_at <= FLOODER_MEMORY);
         self.flooders.extend(flooders.iter().map(|&flooder| (flooder, now)));
-        if !self.has_bystanders() || troth_client::is_off("flooders") {
+        if !self.has_bystanders() {
             flooders.clear();
         }
         let is_too_soon = now - self.filtered_at < FILTER_LIFE_MIN && !flooders.is_empty() && !self.ignored.is_empty();

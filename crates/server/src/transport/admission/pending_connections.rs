@@ -159,7 +159,7 @@ impl Counted<'_> {
         let places_max = self.pending_connections.places_max;
         let places = &mut self.pending_connections.counts.lock().places;
         *places =
-            if is_served || troth_client::is_off("places") { *places + 1 } else { places.saturating_sub(1).max(PENDING_CONNECTIONS_MIN) }.min(places_max);
+            if is_served { *places + 1 } else { places.saturating_sub(1).max(PENDING_CONNECTIONS_MIN) }.min(places_max);
     }
 }
 

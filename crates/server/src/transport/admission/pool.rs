@@ -87,7 +87,7 @@ impl Pool {
     /// Whether it has lately evicted too many connections whose clients will come back, and a pending connection could evict another.
     pub fn is_churning(&self, now: Instant) -> bool {
         let ledger = self.ledger.lock();
-        !troth_client::is_off("churn") && ledger.rested_at.is_some_and(|at| at > now + EVICTION_BURST) && !self.has_part_free(ROOMY_PARTS, &ledger.kinds)
+        ledger.rested_at.is_some_and(|at| at > now + EVICTION_BURST) && !self.has_part_free(ROOMY_PARTS, &ledger.kinds)
     }
 
     /// Whether one more holder may wait for a [receipt](WaitingFor::Receipt).

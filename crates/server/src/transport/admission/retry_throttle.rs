@@ -25,7 +25,7 @@ impl RetryThrottle {
     }
 
     pub fn admitted(&self) -> f64 {
-        if troth_client::is_off("mark") { 1.0 } else { self.share.min(1.0) }
+        self.share.min(1.0)
     }
 
     pub fn is_active(&self) -> bool {
