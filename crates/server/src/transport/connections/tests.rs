@@ -267,6 +267,7 @@ fn a_saturated_thread_resets_pending_connections_and_refuses_queries_but_keeps_t
 /// A reverse proxy opens a connection for each request that has piled up in it, and only then sends them.
 #[test]
 fn a_burst_of_connections_that_all_speak_at_once_loses_none_while_the_table_has_room() {
+    crate::host::sockets::make_room_for_sockets().unwrap();
     let server = Server::start(Limits::default());
     let burst = Vec::from_iter((0..3 * PENDING_CONNECTIONS_PER_THREAD).map(|_| server.connect_from(1)));
     server.hold(|| burst.iter().for_each(|client| send(client, "/v1/time")));
