@@ -26,6 +26,7 @@ These are all the runs, each on a new seed, with the product at 80820cc6. Two at
 | `payees` | 545984 | 18,591 | 5,995 | 276 | 9 | **Broke 93,** as told below |
 | `payees` | 649723 | 21,850 | 7,296 | 287 | 17 | Held |
 | `rules-4-at-once`* | 274509 | 49,284 | 9,067 | 589 | 35 | **Broke 64.** Writes paused for 3.0 s at the vote, where 2 s are allowed |
+| `rules-4-at-once` | 679821 | 34,168 | 9,237 | 275 | 27 | **Broke 64.** They paused for 2.13 s, at a crowding of 54 |
 | `rules-4-in-turn` | 201756 | 64,592 | 15,541 | 271 | 12 | Held |
 | `evolution` | 894900 | 32,971 | 8,252 | 263 | 17 | Held |
 | `byzantine-evolution` | 581778 | 44,998 | 9,745 | 216 | 10 | No verdict, since one traitor was not named. Its record, judged afterwards without the logs, held |
@@ -34,6 +35,9 @@ These are all the runs, each on a new seed, with the product at 80820cc6. Two at
 | `partitions` | 204427 | 44,903 | 9,812 | 255 | 15 | Held |
 | `subscriptions` | 573828 | 21,029 | 7,809 | 248 | 7 | Held |
 | `proxy-statements` | 962885 | 1,448 | 334 | 55 | 13 | Held |
+| `proxy-faults` | 193441 | 14,035 | 2,972 | 166 | 9 | Held |
+| `damaged-imports` | 414062 | 7,719 | 1,899 | 117 | 21 | Held |
+| `clocks` | 774160 | 58,568 | 16,021 | 320 | 16 | Held |
 
 Two more runs, of `totals` and `payees`, were stopped in their first seconds to change the checker. No other scenario was run.
 
