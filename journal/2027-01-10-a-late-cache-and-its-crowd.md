@@ -18,7 +18,7 @@ The earlier run's 1,593 open connections were that pool's 1,580 places. **The po
 
 The earlier runs overloaded the machine, and not the validators. `scripts/appeal --validator-cores 1` confines those, so that a few thousand queries a second are too many for them. The first such run was void, since the load ran out of sockets.
 
-The loop is this. A cache's readings come from the validators. If those are overloaded, the readings are late, and so the crowd goes on turning to the validators. Two changes cut it. The second awaits its review, and is not in the product.
+The loop is this. A cache's readings come from the validators. If those are overloaded, the readings are late, and so the crowd goes on turning to the validators. Two changes cut it.
 
 - **Readings pass the queue.** A mirror makes 100 calls a second, which is more than an address's share of an overloaded thread, so they waited behind the crowd. Up to 500 a second for each thread now take no turn. A flood can use those up, and the mirror then waits as it did before.
 - **A cache gets more time while a publisher reports slow servers,** and at an overload each query begins there even after a failure. The client's own timings would not do, since a hostile cache could teach it to wait, and a new visitor has none.

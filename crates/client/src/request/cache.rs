@@ -7,6 +7,10 @@
 //! failed, and the crowd leaves the servers as soon as a cache is back. It returns ever more rarely, since a cache may have failed
 //! for its load.
 //!
+//! A cache's time readings come from the servers, so it is late whenever they are slow, and a crowd that then went to them would
+//! keep them slow. So a cache gets more time while a publisher reports that. While it reports an overload, each query begins at a
+//! cache, even at one that has just failed.
+//!
 //! Whoever runs a cache sees its queries, and anyone can tell by the time of a reply whether another client has just asked the
 //! same. So a query takes the detour only if all the columns that it compares are listed as public, or its caller says so.
 
@@ -113,12 +117,18 @@ impl<Q: Question> RequestTask<Q> {
             return None;
         }
         let query = self.question.query();
-        let cache = client.caches.usable(self.detour.tries_left == 0, now.steady).find(|&cache| {
+        let is_last_resort = match self.detour.tries_left {
+            TRIES_MAX => client.selector.is_hinted_overloaded(now.steady),
+            left => left == 0,
+        };
+        let cache = client.caches.usable(is_last_resort, now.steady).find(|&cache| {
             self.detour.is_any_query_public
                 || client.signature_cache.caches[cache].may_see(&query, &client.memory.catalogue)
         })?;
         let CacheRequest { shared, beside, terms } = client.cache_request(&self.question, self.detour.is_retry, now)?;
-        let patience = client.caches.patience(cache, client.limits.patience);
+        // A reading takes as long as a server's answer, and passes through a mirror too.
+        let slowness = 2 * client.selector.shared_delay(now.steady);
+        let patience = client.caches.patience(cache, client.limits.patience).max(slowness);
         let late_at = ends.min(now.steady + patience + terms.terms.detour());
         let pause = client.selector.jitter(RETURN_PAUSE_MIN.max(now.steady - self.began));
         self.detour.return_at = Some(now.steady + pause);

@@ -1,9 +1,9 @@
 //! What a publisher's hint changes in whom a client calls, and when.
 
 use super::stage::*;
-use crate::{Call, Client, Event, Fault, HintSource, RequestTask, Step};
+use crate::{CacheUse, Call, Client, Event, Fault, HintSource, RequestTask, Step};
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
-use troth_model::{Checked, SecretKey};
+use troth_model::{Cache, Checked, SecretKey};
 
 const MS: Duration = Duration::from_millis(1);
 const LIFE: Duration = Duration::from_secs(60);
@@ -174,4 +174,47 @@ fn a_client_that_has_had_a_datagram_does_not_fetch_the_file_when_a_later_one_is_
     assert!(selector.take_turn_to_fetch_hint(HintSource::Datagram, 2 * LIFE));
     assert!(!selector.take_turn_to_fetch_hint(HintSource::File, 2 * LIFE));
     assert!(selector.take_turn_to_fetch_hint(HintSource::File, 20 * LIFE), "it may have moved to another network");
+}
+
+/// A client of a network with one cache, whose publisher reports `slow_ms`.
+fn beside_cache(slow_ms: Option<u16>) -> Client {
+    let mut stage = Stage::new();
+    stage.network.caches = vec![Cache { url: "http://cache.test".into(), public_columns: Vec::new() }];
+    let mut client = stage.client(SERVERS, 0);
+    client.selector.hint_slowness(slow_ms, LIFE, Duration::ZERO);
+    client
+}
+
+/// When a query that gets no answer calls whom, in ms. The cache comes after the servers, and is silent unless it `fails`.
+fn calls_through_cache(client: &mut Client, fails: bool) -> Vec<(u128, usize)> {
+    let (mut time, mut event, mut calls) = (Duration::ZERO, Event::Wake, Vec::new());
+    let mut task = RequestTask::new(short_query(), client, now(time)).through_caches(CacheUse::Always, client);
+    while let Step::Wait { call, until } = task.step(client, now(time), event) {
+        calls.extend(call.as_ref().map(|call| (time.as_millis(), call.server)));
+        (event, time) = match call {
+            Some(call) if fails && call.server == SERVERS => (Event::FromCache(Err(Fault::Dropped)), time),
+            _ => (Event::Wake, until.max(time)),
+        };
+    }
+    calls
+}
+
+/// AP1: slow servers made a cache's readings late, and its crowd then kept those servers slow.
+#[test]
+fn a_cache_gets_more_time_while_the_servers_are_slow_and_every_server_is_still_asked() {
+    for (slow_ms, alone_ms) in [(None, 700), (Some(400), 1300), (Some(Checked::OVERLOADED_MS), 3100)] {
+        let calls = calls_through_cache(&mut beside_cache(slow_ms), false);
+        assert_eq!((calls[0], calls[1].0), ((0, SERVERS), alone_ms));
+        assert_eq!(BTreeSet::from_iter(calls.iter().map(|call| call.1)).len(), SERVERS + 1, "{calls:?}");
+    }
+}
+
+#[test]
+fn only_in_an_overload_a_query_begins_at_a_cache_that_has_just_failed_and_tries_it_once() {
+    for (slow_ms, tries) in [(None, 0), (Some(400), 0), (Some(Checked::OVERLOADED_MS), 1)] {
+        let mut client = beside_cache(slow_ms);
+        client.caches.failed(0, &Fault::Dropped, Duration::ZERO);
+        let calls = calls_through_cache(&mut client, true);
+        assert_eq!(calls.iter().position(|&(ms, server)| ms == 0 && server < SERVERS), Some(tries), "{calls:?}");
+    }
 }
