@@ -26,8 +26,11 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::time::{Instant, sleep, sleep_until};
-use troth_model::{Attestation, Hash, Network, SecretKey};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, sleep_until},
+};
+use troth_model::{Attestation, Checked, Hash, Network, SecretKey};
 
 use crate::{
     Error,
@@ -45,7 +48,6 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 pub struct Publisher {
     file: PathBuf,
     checker: Checker,
-    health: Option<Health>,
     signer: Arc<Signer>,
     hints: Arc<Hints>,
     sockets: Option<(TcpListener, UdpSocket)>,
@@ -74,7 +76,6 @@ impl Publisher {
         Ok(Self {
             file: file.into(),
             checker: Checker::resuming(&network, is_vouched)?,
-            health: None,
             signer: Signer { key, ..Signer::default() }.into(),
             hints: Arc::default(),
             sockets: address.map(listen).transpose()?,
@@ -82,7 +83,7 @@ impl Publisher {
     }
 
     /// Runs until it is dropped. `report` is given the result of each check, and each file that is written between checks.
-    pub async fn run(mut self, mut report: impl FnMut(Result<&Network, Error>)) -> Result<Infallible, Error> {
+    pub async fn run(mut self, report: impl FnMut(Result<&Network, Error>)) -> Result<Infallible, Error> {
         let register =
             |(tcp, udp)| Ok((tokio::net::TcpListener::from_std(tcp)?, tokio::net::UdpSocket::from_std(udp)?));
         let sockets: std::io::Result<_> = self.sockets.take().map(register).transpose();
@@ -102,74 +103,39 @@ impl Publisher {
             }
             std::future::pending().await
         };
+        let (report, dated) = (Mutex::new(report), Notify::new());
         let check = async {
             loop {
-                let check_at = match self.publish().await {
-                    Ok((network, pause)) => {
-                        report(Ok(&network));
-                        Instant::now() + pause
+                let published = publish(&self.file, &mut self.checker, &self.signer).await;
+                let pause = published.as_ref().map_or(PAUSE_AFTER_FAILURE, |(_, pause)| *pause);
+                match published {
+                    Ok((network, _)) => {
+                        report.lock()(Ok(&network));
+                        dated.notify_one();
                     }
-                    Err(error) => {
-                        // Its last hint must not go on saying that all is well. The check's error says why this may fail too.
-                        if self.health.is_some()
-                            && let Ok(Some(network)) = self.publish_hint().await
-                        {
-                            report(Ok(&network));
-                        }
-                        report(Err(error));
-                        sleep(PAUSE_AFTER_FAILURE).await;
-                        continue;
-                    }
-                };
-                let mut hint_at = Instant::now();
-                while hint_at < check_at {
-                    match self.publish_hint().await {
-                        Ok(network) => network.iter().for_each(|network| report(Ok(network))),
-                        Err(error) => report(Err(error)),
-                    }
-                    hint_at = Instant::now().max(hint_at + health::INTERVAL);
-                    sleep_until(hint_at.min(check_at)).await;
+                    Err(error) => report.lock()(Err(error)),
                 }
+                sleep(pause).await;
+            }
+        };
+        // A check takes seconds in an overload, which is when the hint matters most. So neither waits for the other.
+        let hint = async {
+            dated.notified().await;
+            let mut health = None;
+            loop {
+                let next_at = Instant::now() + health::INTERVAL;
+                // The check reports a file that cannot be read or written.
+                if let Ok(Some(network)) = publish_hint(&self.file, &mut health, &self.hints).await {
+                    report.lock()(Ok(&network));
+                }
+                sleep_until(next_at).await;
             }
         };
         tokio::select! {
             never = serve => never,
             never = check => never,
+            never = hint => never,
         }
-    }
-
-    /// The file is read each time, since its operator may have added a mirror or a publisher.
-    async fn publish(&mut self) -> Result<(Network, Duration), Error> {
-        let before = read(&self.file)?;
-        let (mut network, lease) = self.checker.check(&before).await?;
-        if let Some((new, old)) = network.checked.as_mut().zip(before.checked.as_ref())
-            && network.servers == before.servers
-        {
-            new.unresponsive.clone_from(&old.unresponsive);
-            new.slow_ms = old.slow_ms;
-        }
-        *self.signer.lease.lock() = lease;
-        if read(&self.file)? == before {
-            replace(&self.file, &network)?;
-        }
-        Ok((network, lease.map_or(PAUSE_MAX, |(_, lease)| (lease.left() / 3).clamp(PAUSE_MIN, PAUSE_MAX))))
-    }
-
-    /// Brings the file's hint up to date. Returns the file if that has changed it.
-    async fn publish_hint(&mut self) -> Result<Option<Network>, Error> {
-        let before = read(&self.file)?;
-        let Some(checked) = before.checked.clone() else { return Ok(None) };
-        let health = match self.health.take().filter(|health| health.is_of(&before)) {
-            Some(health) => health,
-            None => Health::new(&before)?,
-        };
-        let hinted = self.health.insert(health).hint(&checked).await;
-        self.hints.set(&before, &hinted);
-        if hinted == checked || read(&self.file)? != before {
-            return Ok(None);
-        }
-        let network = Network { checked: Some(hinted), ..before };
-        replace(&self.file, &network).map(|()| Some(network))
     }
 
     /// Gives the date of `published` to another `network.json`, if that has the same epochs. It changes nothing else there.
@@ -179,6 +145,50 @@ impl Publisher {
         let checked = published.checked.clone().filter(|_| is_same);
         if checked == network.checked { Ok(()) } else { replace(to, &Network { checked, ..network }) }
     }
+}
+
+/// Checks the committee, and dates the file. It is read each time, since its operator may have added a mirror or a publisher.
+async fn publish(file: &Path, checker: &mut Checker, signer: &Signer) -> Result<(Network, Duration), Error> {
+    let before = read(file)?;
+    let (mut network, lease) = checker.check(&before).await?;
+    *signer.lease.lock() = lease;
+    let latest = read(file)?;
+    if let Some((new, old)) = network.checked.as_mut().zip(latest.checked.as_ref())
+        && network.servers == latest.servers
+    {
+        new.unresponsive.clone_from(&old.unresponsive);
+        new.slow_ms = old.slow_ms;
+    }
+    if undated(&latest) == undated(&before) {
+        replace(file, &network)?;
+    }
+    Ok((network, lease.map_or(PAUSE_MAX, |(_, lease)| (lease.left() / 3).clamp(PAUSE_MIN, PAUSE_MAX))))
+}
+
+/// Brings the file's hint up to date. Returns the file if that has changed it.
+async fn publish_hint(file: &Path, health: &mut Option<Health>, hints: &Hints) -> Result<Option<Network>, Error> {
+    let before = read(file)?;
+    if before.checked.is_none() {
+        return Ok(None);
+    }
+    let kept = health.take().filter(|health| health.is_of(&before));
+    let (unresponsive, slow_ms) = health.insert(kept.map_or_else(|| Health::new(&before), Ok)?).hint().await;
+    // A check may have given the file a new date meanwhile.
+    let latest = read(file)?;
+    let Some(checked) = latest.checked.as_ref().filter(|_| undated(&latest) == undated(&before)) else {
+        return Ok(None);
+    };
+    let hinted = Checked { unresponsive, slow_ms, ..*checked };
+    hints.set(&latest, &hinted);
+    if hinted == *checked {
+        return Ok(None);
+    }
+    let network = Network { checked: Some(hinted), ..latest };
+    replace(file, &network).map(|()| Some(network))
+}
+
+fn undated(network: &Network) -> Network {
+    Network { checked: None, ..network.clone() }
 }
 
 fn bind(address: SocketAddr) -> std::io::Result<(TcpListener, UdpSocket)> {

@@ -10,8 +10,8 @@ use std::{
     net::IpAddr,
     time::{Duration, Instant, UNIX_EPOCH},
 };
-use tokio::time::timeout;
-use troth_client::{Call, LightClient, Limits, Servers, SetupError};
+use tokio::time::{sleep, timeout};
+use troth_client::{Call, Delivery, Fault, LightClient, Limits, Servers, SetupError};
 use troth_model::{Checked, EpochProof, Hash, Height, Network, Notice, Reply, ServerAddress, Timestamp, row};
 use troth_verify::TrustAnchor;
 
@@ -20,6 +20,7 @@ use crate::{Error, updated_network};
 /// A block may be dated ahead of honest clocks, and those differ from each other.
 const CLOCK_MARGIN: Duration = Duration::from_secs(2);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// An operator's word is of the moment at which it is given. Whoever blocks the first check must not keep it alive.
 const VOUCH_TIME: Duration = Duration::from_secs(60);
 
@@ -98,7 +99,7 @@ impl Checker {
         let servers = &Servers::new(&Network { servers: addresses.clone(), ..new.clone() })?;
         let agrees = async |server| {
             let call = Call::new(server, format!("/v1/epochs?after={}", trust.epoch().saturating_sub(1)), Vec::new());
-            let call = servers.send(Call { bytes_max: Reply::EPOCHS_BYTES_MAX, ..call });
+            let call = send_until_admitted(servers, Call { bytes_max: Reply::EPOCHS_BYTES_MAX, ..call });
             let proofs = EpochProof::decode_all(&timeout(ANSWER_WAIT, call).await.ok()?.ok()?.body).ok()?;
             (proofs.last().map_or(trust.id(), |proof| proof.header.hash()) == trust.epoch_start()).then_some(server)
         };
@@ -128,6 +129,18 @@ impl Checker {
         } else {
             return Ok(());
         }))
+    }
+}
+
+/// An overloaded server turns most connections away, and the lease must not end just when visitors need it most.
+async fn send_until_admitted(servers: &Servers, call: Call) -> Result<Delivery, Fault> {
+    loop {
+        match servers.send(call.clone()).await {
+            Err(Fault::Dropped | Fault::NotConnected(_) | Fault::Silent | Fault::Refused { status: 429, .. }) => {
+                sleep(RETRY_PAUSE).await;
+            }
+            result => return result,
+        }
     }
 }
 
@@ -205,6 +218,23 @@ mod tests {
             let checker = Checker::resuming(&forged.network, false).unwrap();
             assert_eq!(checker.confirm(&file, &file, &forged.trust).await.is_ok(), is_confirmed);
         }
+    }
+
+    #[tokio::test]
+    async fn an_address_that_turns_the_first_connections_away_still_confirms_the_committee() {
+        let chain = replacing(0);
+        let mut file = file_of(&chain, &[&chain; 12]).await;
+        let crowded = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let behind = file.servers[0].host_and_port().to_owned();
+        file.servers[0].url = format!("http://{}", crowded.local_addr().unwrap());
+        tokio::spawn(async move {
+            for _ in 0..3 {
+                drop(crowded.accept().await);
+            }
+            let mut admitted = crowded.accept().await.unwrap().0;
+            tokio::io::copy_bidirectional(&mut admitted, &mut tokio::net::TcpStream::connect(behind).await?).await
+        });
+        Checker::resuming(&file, false).unwrap().confirm(&file, &file, &chain.trust).await.unwrap();
     }
 
     #[tokio::test]
