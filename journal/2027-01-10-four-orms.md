@@ -17,6 +17,7 @@ summary: Four ORMs are compared with PostgreSQL by what their applications print
 | A type that one connection of a pool had created was unknown to the next | The proxy's clients share the unused types |
 | Drizzle's schema `drizzle` | It is made of the tables whose names start with `__drizzle` |
 | Sequelize's `DO` block, and the function of its `findOrCreate` | Each is recognised as a whole |
+| Drizzle's `with` nests rows by `json_agg` and `json_build_array` | The binder turns both into concatenations of text. A rewrite in the proxy would not have known the types, and so could not tell `1` from `"1"` |
 
 ## What was decided against
 

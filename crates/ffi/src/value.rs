@@ -139,7 +139,9 @@ impl From<&Heading> for Column {
             Kind::Of(Type::Integer | Type::Integer32 | Type::Integer16) | Kind::WholeNumeric => ColumnKind::Integer,
             Kind::Of(Type::Boolean) => ColumnKind::Boolean,
             Kind::Of(Type::Time | Type::TimeWithoutZone | Type::PreciseTime { .. }) => ColumnKind::Time,
-            Kind::Of(Type::Text { .. } | Type::Enum { .. } | Type::Char { .. }) | Kind::Interval => ColumnKind::Text,
+            Kind::Of(Type::Text { .. } | Type::Enum { .. } | Type::Char { .. }) | Kind::Interval | Kind::Json => {
+                ColumnKind::Text
+            }
             Kind::Of(Type::Date) | Kind::Date => ColumnKind::Date,
             Kind::Of(Type::Uuid) => ColumnKind::Uuid,
             Kind::Of(Type::Bytes) => ColumnKind::Bytes,

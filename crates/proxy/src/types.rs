@@ -21,6 +21,7 @@ pub const INT4: Oid = 23;
 pub const TEXT: Oid = 25;
 pub const OID: Oid = 26;
 pub const OID_VECTOR: Oid = 30;
+pub const JSON: Oid = 114;
 pub const FLOAT4: Oid = 700;
 pub const FLOAT8: Oid = 701;
 pub const UNKNOWN: Oid = 705;
@@ -188,6 +189,7 @@ pub fn of_kind(kind: &Kind) -> Oid {
         }
         Kind::Float => FLOAT8,
         Kind::Interval => INTERVAL,
+        Kind::Json => JSON,
         Kind::Of(Type::Uuid) => UUID,
         Kind::Of(Type::Char { .. }) => BPCHAR,
         Kind::Of(Type::Boolean) => BOOL,

@@ -15,6 +15,7 @@ mod generated;
 mod governance;
 mod group;
 mod heading;
+mod json;
 mod labels;
 mod literal;
 mod moment;

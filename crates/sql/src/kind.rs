@@ -22,6 +22,8 @@ pub enum Kind {
     Float,
     /// It is shown as text.
     Interval,
+    /// It is held and shown as its text. No column has this type.
+    Json,
 }
 
 /// In each list, a value of one type converts to any later type without loss.
@@ -111,6 +113,7 @@ impl Kind {
             Kind::Of(kind) => kind.parse_literal(text).map(Operand::from),
             Kind::Float => convert::read_float(text.trim_ascii()),
             Kind::Interval => Interval::parse(text).map(Operand::Interval),
+            Kind::Json => is_empty_json(text).then(|| text.into()),
             Kind::Date => Type::Date.parse_literal(text).map(Operand::from),
             Kind::WholeNumeric | Kind::Numeric => Decimal::parse(text.trim_ascii()).map(Operand::from),
         }
@@ -121,6 +124,7 @@ impl Kind {
         match self {
             Kind::Of(kind) => kind.spelling(),
             Kind::Date => Type::Date.spelling(),
+            Kind::Json => "'[]' or '{}': other JSON cannot be read".into(),
             Kind::Interval => "a length of time, such as '1 month 2 days 03:00'".into(),
             Kind::WholeNumeric | Kind::Numeric | Kind::Float => "a number of at most 38 digits".into(),
         }
@@ -149,7 +153,7 @@ impl Kind {
                 time
             }
             (_, Operand::Decimal(number)) => Datum::Decimal(number),
-            (Kind::Of(Type::Text { .. }), Operand::Bytes(bytes)) => Datum::Text(
+            (Kind::Of(Type::Text { .. }) | Kind::Json, Operand::Bytes(bytes)) => Datum::Text(
                 String::from_utf8(bytes).unwrap_or_else(|odd| String::from_utf8_lossy(odd.as_bytes()).into()),
             ),
             (Kind::Of(kind @ (Type::Uuid | Type::Char { .. })), Operand::Bytes(bytes)) => {
@@ -166,6 +170,11 @@ impl Kind {
     }
 }
 
+/// These are the only constants of type JSON.
+pub(crate) fn is_empty_json(text: &str) -> bool {
+    matches!(text, "[]" | "{}")
+}
+
 impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
@@ -175,6 +184,7 @@ impl fmt::Display for Kind {
             Kind::Of(kind) => kind.fmt(f),
             Kind::Float => f.write_str("DOUBLE PRECISION"),
             Kind::Interval => f.write_str("INTERVAL"),
+            Kind::Json => f.write_str("JSON"),
             Kind::Date => f.write_str("DATE"),
             Kind::WholeNumeric | Kind::Numeric => f.write_str("NUMERIC"),
         }

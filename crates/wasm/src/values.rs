@@ -57,7 +57,7 @@ pub fn column(Heading { name, kind, .. }: &Heading) -> JsValue {
         Kind::Of(Type::Integer | Type::Integer32 | Type::Integer16) | Kind::WholeNumeric => "integer",
         Kind::Of(Type::Boolean) => "boolean",
         Kind::Of(Type::Time | Type::TimeWithoutZone | Type::PreciseTime { .. }) => "time",
-        Kind::Of(Type::Text { .. } | Type::Enum { .. } | Type::Char { .. }) | Kind::Interval => "text",
+        Kind::Of(Type::Text { .. } | Type::Enum { .. } | Type::Char { .. }) | Kind::Interval | Kind::Json => "text",
         Kind::Of(Type::Date) | Kind::Date => "date",
         Kind::Of(Type::Uuid) => "uuid",
         Kind::Of(Type::Bytes) => "bytes",

@@ -6,7 +6,7 @@ use super::cast::widened;
 use super::group::place_of;
 use super::select::sort_key;
 use super::value::{Typed, mismatch};
-use super::{Binder, function};
+use super::{Binder, function, json};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{Call, Expr};
 use crate::{Aggregate, Formula, Function, Kind, Operand, Sorted};
@@ -22,7 +22,8 @@ const AGGREGATES: [(&str, Function); 5] = [
 
 /// Each is worked out from a count, a sum and a sum of squares.
 pub const SPREADS: [&str; 6] = ["variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop"];
-const OTHERS: [&str; 7] = ["bool_and", "bool_or", "every", "string_agg", "percentile_disc", "percentile_cont", "mode"];
+const OTHERS: [&str; 8] =
+    ["bool_and", "bool_or", "every", "string_agg", "json_agg", "percentile_disc", "percentile_cont", "mode"];
 
 pub fn is_aggregate(name: &str) -> bool {
     AGGREGATES.iter().any(|(known, _)| *known == name) || SPREADS.contains(&name) || OTHERS.contains(&name)
@@ -52,7 +53,9 @@ impl Binder<'_> {
         if SPREADS.contains(&&*call.function.text) {
             return self.spread(call, span, value_of);
         }
-        self.aggregate(call, span).map(|(aggregate, kind)| (value_of(aggregate), kind))
+        let (aggregate, kind) = self.aggregate(call, span)?;
+        let value = (value_of(aggregate), kind);
+        if call.function.text == "json_agg" { self.bracketed(value.0, span) } else { Ok(value) }
     }
 
     pub(super) fn aggregate(&mut self, call: &Call, span: Span) -> Checked<(Aggregate, Kind)> {
@@ -133,6 +136,9 @@ impl Binder<'_> {
             ("string_agg", Some([text, separator]), _) if !call.is_within_group => {
                 let text = (self.of_kind(text, &Kind::TEXT)?, Kind::TEXT);
                 (Function::Sorted(Sorted::Concatenation), text, self.of_kind(separator, &Kind::TEXT)?)
+            }
+            ("json_agg", Some([item]), _) if !call.is_within_group && !call.distinct => {
+                (Function::Sorted(Sorted::Concatenation), (self.json_text(item)?, Kind::TEXT), json::separator())
             }
             ("mode", Some([]), Some(value)) => (Function::Sorted(Sorted::Mode), value, Formula::NULL),
             ("percentile_disc", Some([fraction]), Some(value)) => {

@@ -16,6 +16,9 @@ const PRECISION_MAX: u32 = Type::PRECISION_MAX as u32;
 
 impl Binder<'_> {
     pub(super) fn cast(&mut self, value: &Expr, to: &TypeName, hint: &Kind) -> Checked<Typed> {
+        if let ("json", [], true) = (&*to.name.text, &to.modifiers[..], to.is_bare) {
+            return super::json::constant(value);
+        }
         let target = self.kind_named(to, hint)?;
         let typed = match self.value(value, &target)? {
             (Formula::Constant(Operand::Bytes(text)), kind) if kind.is_text() => {

@@ -61,6 +61,7 @@ impl Binder<'_> {
                 }
                 (Callee::Concatenate.of(parts), Kind::TEXT)
             }
+            ("json_build_array", _) => self.json_array(arguments, span)?,
             ("||", [left, right]) => self.concatenation(left, right, span)?,
             ("age", [time]) => {
                 let arguments = vec![self.generated("current_date", span)?, self.typed(time)?];

@@ -16,6 +16,7 @@ pub static ALL: &[Builtin] = &[
     define("lower", &[Text], Text, |a| shared_with_servers(TextFunction::Lower, a)),
     define("upper", &[Text], Text, |a| shared_with_servers(TextFunction::Upper, a)),
     define("||", &[Text, Text], Text, |a| joined(&[a[0].bytes()?, a[1].bytes()?], b"")),
+    define("#json_string", &[Text], Text, |a| json_string(a[0].text()?)),
     define("left", &[Text, Integer], Text, |a| Ok(cut(a[0].text()?, a[1].int()?).0.into())),
     define("right", &[Text, Integer], Text, |a| {
         Ok(if a[1].int()? == 0 { "" } else { cut(a[0].text()?, -a[1].int()?).1 }.into())
@@ -67,6 +68,20 @@ pub static ALL: &[Builtin] = &[
         Ok(Some(like::matches(pattern, a[0].bytes()?)).into())
     }),
 ];
+
+/// In quotes, and with the escapes that PostgreSQL chooses.
+fn json_string(text: &str) -> Computed {
+    let mut json = String::from('"');
+    for letter in text.chars() {
+        match "\"\\\x08\x0c\n\r\t".find(letter) {
+            Some(place) => json.extend(['\\', b"\"\\bfnrt"[place].into()]),
+            None if letter < ' ' => json += &format!("\\u{:04x}", u32::from(letter)),
+            None => json.push(letter),
+        }
+    }
+    json.push('"');
+    check_length(json.len()).map(|()| json.into())
+}
 
 /// What old views and saved answers mean by the functions that depend on the alphabet.
 pub static IN_ASCII: &[Builtin] = &[

@@ -6,6 +6,7 @@ mod by_hand;
 mod copy;
 mod dump;
 mod interpreter;
+mod json;
 mod known_issues;
 mod locales;
 mod migrations;

@@ -70,6 +70,7 @@ export class Workload extends Random {
       `SELECT ${this.#percentile(table)}, ${this.#percentile(table)} AS other FROM ${table}`,
       `SELECT ${column}, count(*), ${this.#percentile(table)} FROM ${table} GROUP BY 1`,
       `SELECT id, ${column}::text FROM ${table} ORDER BY 2, 1 LIMIT 4`,
+      `SELECT json_agg(json_build_array(id, ${column}) ORDER BY id)::text FROM ${table}`,
       `SELECT * FROM ${table} a NATURAL JOIN ${other} b`,
       `SELECT a.id, ${column} FROM ${table} a JOIN ${other} b ON a.id = b.id`,
       `SELECT id FROM ${table} a WHERE EXISTS (SELECT 1 FROM ${other} WHERE ${this.#condition(table)})`,

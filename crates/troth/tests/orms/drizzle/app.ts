@@ -84,7 +84,11 @@ async function read(): Promise<void> {
   show("prepared", [await page.execute({ least: 0 }), await page.execute({ least: 99 })]);
 
   const columns = { id: false, created: false } as const;
+  const ofPayments = { columns: { id: false, grantId: false }, orderBy: payments.amount, limit: 3 } as const;
   show("findMany", await db.query.grants.findMany({ columns, orderBy: grants.title }));
+  show("with many", await db.query.grants.findMany({ columns, orderBy: grants.title, with: { payments: ofPayments } }));
+  const grant = { columns, with: { payments: ofPayments } };
+  show("with one", await db.query.payments.findFirst({ ...ofPayments, with: { grant } }));
   await db.delete(grants).where(eq(grants.title, "Wells"));
   show("cascade", await db.$count(payments));
 }
