@@ -71,7 +71,7 @@ On the consensus code from before this change, 120 storms ran on new seeds from 
 | In a proven stall, JavaScript reported the stall in place of the last known query's own error. | By reading. | The graver error wins, as in Rust. |
 
 LK1 is left: a faulty validator can keep its own signature of the last header from its peers, and so have the only certificate. The fix is for clients to hand that certificate to honest servers, which have the state.
-Dates cannot tell the histories apart if the first ran on clocks that were far ahead. Rules 4 do not depend on them.
+The ranking by date [had gaps](bugs/2027-01-10-bug-LK2-a-last-known-state-of-an-abandoned-history.md), and is gone. Rules 3 now give no last known state.
 
 What held: three writers and 36 readers of the command, the proxy and the SDK ran while four of twelve validators died, returned and fell silent, and then while all lost power and eleven waited.
 Two runs, the second after the last fix, gave 5,062 answers whose rows were compared with their heights afterwards. None was wrong, no client's height fell, and no last known answer lacked a write that had been confirmed a second before it was asked for.

@@ -1,12 +1,27 @@
 ---
-state: partly fixed
+state: fixed
 ---
 # LK2: A last known state of an abandoned history
 
-Under rules 3 only dates tell two histories apart. A second reading found three ways in which a new client could take the abandoned one's header as its floor.
+**How it showed.** Under rules 3 only dates told two histories apart, and a second reading found three ways round them. A new client then took the abandoned history's header as its floor.
 
-1. The query for the validators' addresses ran beside the ranked request, with no bound on its date. It now has the same bound. That fix has no test, since the client's scripted servers have no table of addresses.
-2. After an empty first survey, `find_highest_header` accepts any header. This is open.
-3. It forgets a later date that at most f servers have shown, if they then take over about 2 s. This is open, and has an expected failure.
+1. The query for the validators' addresses ran beside the ranked request, with no bound on its date.
+2. After an empty first survey, `find_highest_header` accepted any header.
+3. It forgot a later date that at most f servers had shown, if they then took over about 2 s. Such a date may be a liar's, so waiting was no cure.
 
-The third is a trade against [LK1](../../docs/known-issues.md), since such a date may be a liar's. The whole cure is to give no last known state from a history that has no name.
+**Fix.** A client takes no last known state under rules 3, and says that the network must vote. The ranking by date and the bound on dates are gone.
+
+The first guess was that this would be all. But the vote keeps the first history's name, which is the network's id, and so does a restart from a backup of before the vote. A header of rules 4 can thus belong to a history that was given up without a name.
+
+| The abandoned history | The second history | What shows it |
+|---|---|---|
+| is under rules 3 | is under either | Its state is refused for its rules, or for its ended epoch. |
+| has voted | began after the vote | The proof of the restart. |
+| has voted | is under rules 3 again | A header in the survey lies beyond the end of its epoch. The client then takes no state. |
+| has voted | has voted again | The two ends of that epoch differ, which stops a client that learns both. If its file has one, the other history's headers still have the right name, epoch and keys. So the search looks up the header that began the epoch, in place of the first header, and compares it. |
+
+**The price.** Whoever holds a quorum of the keys of an epoch under rules 3, and a listed address, can keep the last known state from clients. A mirror under rules 3 that starts in a halt follows only once the chain resumes, as in the last release.
+
+**What no client can see.** If no server of the second history answers in time, an abandoned state of rules 4 looks like any halt. Its date is true. The guarantee says so.
+
+**Tests.** `a_slow_server_of_the_second_history`, `a_history_that_was_given_up_after_its_vote`, `nor_does_it_once_the_second_has_voted_too`, and `it_comes_with_the_vote_for_rules_4` on real processes.

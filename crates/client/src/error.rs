@@ -222,6 +222,9 @@ pub enum Fault {
     Pending,
     #[error("sent a header of another history")]
     Forked,
+    /// Not a lie. Its last known state may be of a history that was given up, and nothing signed would show that.
+    #[error("has no last known state until the network has voted for rules 4")]
+    Nameless,
 }
 
 impl Error {

@@ -102,8 +102,8 @@ pub struct RequestTask<Q> {
     detour: cache::Detour,
     /// See [`Terms::is_last_known`].
     pub(crate) is_last_known: bool,
-    /// See [`Terms::dated_from`].
-    pub(crate) dated_from: Timestamp,
+    /// See [`Terms::epoch_start`].
+    pub(crate) epoch_start: Option<troth_verify::CertifiedHeader>,
 }
 
 #[derive(Debug)]
@@ -304,7 +304,7 @@ impl<Q: Question> RequestTask<Q> {
             page_halvings: 0,
             detour: cache::Detour::default(),
             is_last_known: false,
-            dated_from: Timestamp(0),
+            epoch_start: None,
         }
     }
 
@@ -313,9 +313,9 @@ impl<Q: Question> RequestTask<Q> {
         Self { routes, may_overlap, refusals_max, ..self }
     }
 
-    /// Has a request for the last known state take no header that is below `height`, or dated before `time`.
-    pub(crate) fn at_least(self, height: Height, time: Timestamp) -> Self {
-        Self { unlinked: Some(height), dated_from: time, ..self }
+    /// Has a request for the last known state take no header that is below `height`.
+    pub(crate) fn at_least(self, height: Height) -> Self {
+        Self { unlinked: Some(height), ..self }
     }
 
     /// From now on a reply is not late while it keeps arriving, whatever the question, and each call has a whole turn.
@@ -550,7 +550,7 @@ impl<Q: Question> RequestTask<Q> {
             client.request(self.question_for(server), self.may_overlap, self.needs_reading, self.unlinked, now);
         if self.is_last_known {
             (request.freshness, terms.freshness, terms.is_last_known) = (Freshness::Known, Freshness::Known, true);
-            terms.dated_from = self.dated_from;
+            terms.epoch_start.clone_from(&self.epoch_start);
         }
         // A liar's stamp can make every server seem to lag, so at most f are passed over.
         let passes_max = client.selector.faults.min(client.selector.servers() - 1);

@@ -4,7 +4,6 @@ use super::{Called, Dated};
 use crate::{Error, LightClientOn, Platform, Question, RequestTask, Warrant, request::buffers::Buffers};
 use futures_util::future::select;
 use std::{future::poll_fn, pin::pin, sync::atomic::AtomicUsize, time::Duration};
-use troth_model::Timestamp;
 
 /// An answer waits for the validators' addresses this long, and so many times as long as it took itself, since the link may be slow.
 const ADDRESS_WAIT: Duration = Duration::from_secs(2);
@@ -20,7 +19,9 @@ impl<D: Platform> LightClientOn<D> {
         buffers: &Buffers,
     ) -> Result<Dated<Q::Answer>, Error> {
         let (began, deadline) = (self.now().steady, task.deadline());
-        let dated_from = task.dated_from;
+        // The header of that query could become the floor, although it does not descend from the epoch's start.
+        let may_read = task.epoch_start.is_none();
+        let read_addresses = || may_read.then(|| Box::pin(self.read_addresses(deadline)));
         let answer = async {
             loop {
                 let (accepted, then) = self.exchange(&mut task, called, heard, buffers).await?;
@@ -30,7 +31,7 @@ impl<D: Platform> LightClientOn<D> {
                 task.begin_again(&self.client(), self.now());
             }
         };
-        let (mut answer, mut reading) = (pin!(answer), Some(Box::pin(self.read_addresses(deadline, dated_from))));
+        let (mut answer, mut reading) = (pin!(answer), read_addresses());
         let (accepted, then) = poll_fn(|context| {
             let polled = answer.as_mut().poll(context);
             reading.take_if(|reading| reading.as_mut().poll(context).is_ready());
@@ -38,8 +39,7 @@ impl<D: Platform> LightClientOn<D> {
         })
         .await?;
         // There may be no next request before the server that has just answered has moved too.
-        let reading = reading
-            .or_else(|| self.client().has_heard_of_move().then(|| Box::pin(self.read_addresses(deadline, dated_from))));
+        let reading = reading.or_else(|| self.client().has_heard_of_move().then(read_addresses)?);
         if let Some(reading) = reading {
             let wait = ADDRESS_WAIT + ADDRESS_WAIT_IN_ANSWERS * then.steady.saturating_sub(began);
             select(reading, pin!(self.platform.sleep_until(then.steady + wait))).await;
@@ -48,13 +48,11 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     /// It returns at once unless the validators' addresses may have changed.
-    /// Its header can become the floor, so it must be `dated_from` the same time as that of the request beside it.
-    async fn read_addresses(&self, deadline: Duration, dated_from: Timestamp) -> Option<()> {
+    async fn read_addresses(&self, deadline: Duration) -> Option<()> {
         let (now, epoch) = (self.now(), self.client().signature_cache.trust().epoch());
         let query = self.client().address_query(now.steady)?;
         let timeout = deadline.saturating_sub(now.steady);
         let mut task = RequestTask::within(timeout, query, &self.client(), now);
-        task.dated_from = dated_from;
         let (called, heard) = (&mut Called { light_client: self, servers: Vec::new() }, &AtomicUsize::new(0));
         let (found, _) = self.exchange(&mut task, called, heard, &Buffers::default()).await.ok()?;
         self.at_home(deadline, |client| client.learn_addresses(&found.value, epoch)).await.ok()

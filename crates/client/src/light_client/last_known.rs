@@ -6,8 +6,12 @@
 //! becomes the floor. It changes nothing that the client knows of the time, and so cannot make a later answer pass for current.
 //!
 //! Nothing proves that a state is the last. The [`survey`] makes it so if one honest server in reach has it, and otherwise
-//! the answer's date shows how old it is. No header is accepted before the survey has ended: under rules 3, only its earlier
-//! date shows that a header is of a history that was given up, and a client that has accepted one stops at the fork for good.
+//! the answer's date shows how old it is.
+//!
+//! Where a restart from a backup gave its history no name, only the age of a header shows that it was given up. So there is no
+//! last known state under rules 3. The vote for rules 4 keeps the first name, and a restart from a backup of before the vote
+//! does too. Two more checks cover that. The state must descend from the header that began its epoch, which fails if the two
+//! histories have each voted. And no server in the survey may show that the rules 3 went on beyond that vote.
 //!
 //! No [`Warrant`] and no [`PagedQuery`] leaves this module. A transaction takes its reads only from those, so it cannot rest on
 //! a last known answer.
@@ -16,7 +20,7 @@ mod survey;
 
 use super::{LightClientOn, cross_check::CrossCheck};
 use crate::{
-    Error, Failure, Invalid, Page, PagedQuery, Platform, Progress, RequestTask, Unsent, Warrant,
+    Error, Failure, Failures, Fault, Invalid, Page, PagedQuery, Platform, Progress, RequestTask, Unsent, Warrant,
     request::{Route, Turn},
 };
 use futures_util::future::{Either, join, select};
@@ -26,8 +30,8 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
-use survey::{Rank, Survey};
-use troth_model::{Datum, Header, Height, Query, Reply, Timestamp};
+use survey::Survey;
+use troth_model::{Datum, Header, Height, Reply, Timestamp};
 use troth_sql::{Command, Heading, Sql};
 use troth_verify::CertifiedHeader;
 
@@ -122,7 +126,7 @@ impl<D: Platform> LightClientOn<D> {
         match (ended, found) {
             (Ok(current), _) => Ok(Newest::Current(current)),
             (_, Ok(state)) => Ok(Newest::LastKnown(state)),
-            (_, Err(Unsent::Unanswered(graver))) if !graver.suggests_halt() => Err(graver),
+            (_, Err(Unsent::Unanswered(graver))) if !graver.suggests_halt() || graver.is_nameless() => Err(graver),
             (Err(error), _) => Err(error),
         }
     }
@@ -172,9 +176,10 @@ impl<D: Platform> LightClientOn<D> {
 
     #[inline(never)]
     async fn find_highest_header(&self) -> Result<CertifiedHeader, Error> {
-        let now = self.now().steady;
-        if self.client().surveyed_at.is_some_and(|at| now < at + SURVEY_PAUSE) {
-            return self.header_from(&[], Rank::default(), Duration::MAX).await;
+        let (now, surveyed) = (self.now().steady, self.client().surveyed);
+        if let Some((_, nameless)) = surveyed.filter(|&(at, _)| now < at + SURVEY_PAUSE) {
+            refuse(nameless)?;
+            return self.header_from(&[], Height(0), Duration::MAX).await;
         }
         // The survey must not take a rival of a proof that only the home holds so far.
         self.recall().await?;
@@ -182,33 +187,37 @@ impl<D: Platform> LightClientOn<D> {
         survey.await_first().await;
         // The servers may have been starting. Whichever answers first then need not have the highest state.
         if survey.is_empty() {
-            self.header_from(&[], Rank::default(), Duration::MAX).await?;
+            self.header_from(&[], Height(0), Duration::MAX).await?;
             survey = Survey::begin(self);
         }
         // Both cross-checks come first, since a request that has little time would cut them short.
         join(self.await_cross_check(NO_CROSS_CHECK, &AtomicBool::new(true), now, deadline, &[]), survey.finish()).await;
         let header = loop {
-            let Some(rank) = survey.highest() else {
-                break self.header_from(&[], Rank::default(), Duration::MAX).await?;
+            if let nameless @ Some(_) = survey.nameless_server() {
+                self.client().surveyed = Some((now, nameless));
+                refuse(nameless)?;
+            }
+            let Some(&Header { height, time, .. }) = survey.highest() else {
+                break self.header_from(&[], Height(0), Duration::MAX).await?;
             };
-            if self.client().needs_cross_check(rank.time, self.now()) {
+            if self.client().needs_cross_check(time, self.now()) {
                 self.cross_check_at_length(deadline).await;
                 continue;
             }
-            let servers = survey.servers_from(rank);
+            let servers = survey.servers_from(height);
             let may_all_lie = servers.len() <= self.client().selector.faults;
             let wait = if may_all_lie { HIGHER_STATE_WAIT + 2 * survey.took() } else { Duration::MAX };
-            match self.header_from(&servers, rank, wait).await {
-                Err(error) if may_all_lie && error.suggests_halt() => survey.forget_from(rank),
+            match self.header_from(&servers, height, wait).await {
+                Err(error) if may_all_lie && error.suggests_halt() => survey.forget_from(height),
                 found => break found?,
             }
         };
-        self.client().surveyed_at = Some(now);
+        self.client().surveyed = Some((now, None));
         Ok(header)
     }
 
-    /// Accepts no header that is lower or older than `least`, and asks the `first` servers before the others.
-    async fn header_from(&self, first: &[usize], least: Rank, wait: Duration) -> Result<CertifiedHeader, Error> {
+    /// Accepts no header that is lower than `least`, and asks the `first` servers before the others.
+    async fn header_from(&self, first: &[usize], least: Height, wait: Duration) -> Result<CertifiedHeader, Error> {
         let (timeout, bytes_max) = (self.limits().timeout.min(wait), Reply::BYTES_MAX);
         let route = |server| Route {
             question: None,
@@ -217,17 +226,28 @@ impl<D: Platform> LightClientOn<D> {
             sent_last_page: false,
             page_halvings: 0,
         };
-        let routes = (0..self.client().selector.servers()).map(route).collect();
-        let task = RequestTask::within(timeout, smallest_query(), &self.client(), self.now());
-        let task = task.routed(routes, false).at_least(least.height, least.time);
-        let Warrant { header, server, .. } = self.run(task).await?.warrant;
-        self.client().selector.pardon(server);
-        Ok(header)
+        loop {
+            let trust = self.client().signature_cache.trust();
+            let start = trust.proofs().last().map(|proof| trust.certify(proof.header.clone(), &proof.certificate));
+            let start = start.map(|start| start.expect("a proof that was followed has a certificate"));
+            let query = Header::query(start.as_ref().map_or(Height(0), |start| start.header().height));
+            let routes = (0..self.client().selector.servers()).map(route).collect();
+            let task = RequestTask::within(timeout, query, &self.client(), self.now());
+            let mut task = task.routed(routes, false).at_least(least);
+            task.epoch_start = start;
+            let Warrant { header, server, .. } = self.run(task).await?.warrant;
+            // The reply may have brought the proof of a later start.
+            if self.client().signature_cache.trust().epoch() == trust.epoch() {
+                self.client().selector.pardon(server);
+                return Ok(header);
+            }
+        }
     }
 }
 
-fn smallest_query() -> Query {
-    Header::query(Height(0))
+/// It fails as any query does in a halt, since a current answer may still come.
+fn refuse(nameless: Option<usize>) -> Result<(), Error> {
+    nameless.map_or(Ok(()), |server| Err(Error::Timeout(Failures(vec![Failure { server, fault: Fault::Nameless }]))))
 }
 
 impl<D: Platform> LastKnownState<D> {
@@ -300,5 +320,10 @@ impl Error {
     /// Whether a query could end so because the chain has halted, while its last state can still be had.
     pub fn suggests_halt(&self) -> bool {
         matches!(self, Self::Timeout(_) | Self::Stalled(_))
+    }
+
+    /// Whether there is no last known state because a history has no name.
+    pub fn is_nameless(&self) -> bool {
+        self.failures().iter().any(|failure| failure.fault == Fault::Nameless)
     }
 }

@@ -23,12 +23,21 @@ impl History {
         Self { block_ms, catalogue: Catalogue::new(system::tables()), headers: vec![first], seals: BTreeMap::new() }
     }
 
+    /// Ends epoch 0 at `height`, which it must not have reached, and returns that header.
+    pub fn end_epoch(&mut self, height: usize, next_committee: Hash) -> Header {
+        self.header(height);
+        self.headers[height].next_committee = next_committee;
+        self.header(height)
+    }
+
     pub fn header(&mut self, height: usize) -> Header {
         while self.headers.len() <= height {
             let state = state::root(self.catalogue.hash(), self.tries(self.headers.len()).hash());
             let parent = self.headers.last().unwrap().clone();
             let time = Timestamp(parent.time.0 + self.block_ms);
-            self.headers.push(Header { height: parent.height.next(), parent: parent.hash(), time, state, ..parent });
+            let epoch = u64::from(parent.next_committee != self.headers[0].next_committee);
+            let height = parent.height.next();
+            self.headers.push(Header { height, epoch, parent: parent.hash(), time, state, ..parent });
         }
         self.headers[height].clone()
     }

@@ -17,11 +17,13 @@ use std::{
     task::Poll,
     time::Duration,
 };
-use troth_model::{Header, Height, Reply, Request, Timestamp};
+use troth_model::{Catalogue, EpochProof, Header, Height, Reply, Request, Rules, Timestamp, system};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// How long the chain has stood still when a test begins.
 const HALT: Duration = Duration::from_secs(3600);
+/// The height at which a network leaves rules 3.
+const VOTE: u64 = 3;
 
 type Servers = Box<dyn Fn(&Stage, &Call) -> Response>;
 
@@ -69,7 +71,15 @@ impl Platform for Device {
 }
 
 fn phone(limits: Limits, servers: impl Fn(&Stage, &Call) -> Response + 'static) -> LightClientOn<Device> {
-    let (stage, (steady, wake_at, targets)) = (Stage::new(), Default::default());
+    phone_on(Stage::new(), limits, servers)
+}
+
+fn phone_on(
+    stage: Stage,
+    limits: Limits,
+    servers: impl Fn(&Stage, &Call) -> Response + 'static,
+) -> LightClientOn<Device> {
+    let (steady, wake_at, targets) = Default::default();
     let signature_cache = stage.signature_cache().into();
     let device = Device { stage, servers: RefCell::new(Box::new(servers)), steady, wake_at, targets };
     LightClientOn::on(device, signature_cache, SERVERS, limits)
@@ -95,11 +105,11 @@ fn waiting(stage: &Stage, call: &Call, script: Script) -> Response {
         return failing(Fault::refusal(503, "it is catching up"));
     }
     let (request, reply) = (Request::decode(&call.body).unwrap(), stage.reply(script));
-    if request.query != Header::query(Height(0)) {
+    let Some(floor) = (0..=VOTE).map(Height).find(|&height| request.query == Header::query(height)) else {
         return soon(stage.date(&call.body, reply, START));
-    }
-    // The lineage to the first header is the proof of this query.
-    let from_first = Request { floor: Height(0), catching_up: true, ..request };
+    };
+    // The lineage to that header is the proof of this query.
+    let from_first = Request { floor, catching_up: true, ..request };
     let reply = stage.date(&from_first.encode(), reply, START);
     let reply = Reply::decode(&reply).unwrap();
     soon(stage.date(&call.body, Reply { proofs: reply.lineage, lineage: &[], ..reply }.encode(), START))
@@ -204,43 +214,93 @@ fn a_forged_change_of_committee_that_comes_first_in_the_survey_is_stopped_as_a_f
     assert!(matches!(finish(&phone, phone.last_known()), Err(Unsent::Unanswered(Error::Fork(_)))));
 }
 
-/// Under rules 3 only dates tell two histories apart. The quickest server holds the first, and may show the second to the survey.
+/// A header of the history with this `block_ms`, a minute later for each thousand of those.
+fn under(rules: &'static Rules, block_ms: u64, height: u64) -> Script {
+    let time = START.after(SECOND * (1 + block_ms / 1000 * 60) as u32);
+    Script { block_ms, time, catalogue: Catalogue::with_rules(rules, system::tables()), ..Script::at(height) }
+}
+
+/// A server of the history that has made this `vote`.
+fn after_vote(stage: &Stage, call: &Call, vote: &EpochProof, script: Script) -> Response {
+    let (delay, mut reply) = waiting(stage, call, script);
+    if let Ok(reply) = &mut reply
+        && Request::decode(&call.body).is_ok_and(|request| request.epoch == 0)
+    {
+        Reply::add_epochs(reply, &encoded(vote));
+    }
+    (delay, reply)
+}
+
+fn assert_nameless(phone: &LightClientOn<Device>) {
+    let error = fall_back(phone).err().expect("it has taken the history that was given up");
+    assert!(error.suggests_halt() && error.to_string().contains("voted for rules 4"), "{error}");
+    assert_eq!((phone.memory().floor(), phone.memory().fork().is_none()), (Height(0), true));
+}
+
+/// Server 0 holds the history that was given up. It is the quickest, and may be starting when the survey calls.
 #[test]
-fn a_new_client_takes_no_state_of_a_history_that_was_given_up() {
-    for (given_up_at, honest_calls) in [(20, 0), (3, 0), (20, 1)] {
+fn a_slow_server_of_the_second_history_keeps_a_new_client_from_the_first() {
+    for refusals in [0, 1] {
         let calls = Cell::new(0);
-        let phone = phone(Limits::default(), move |stage, call| {
-            let second = Script { block_ms: 1, time: START.after(60 * SECOND), ..Script::at(5) };
-            if call.server > 0 {
-                return (SECOND / 10, waiting(stage, call, second).1);
+        let phone = phone_on(Stage::under(Rules::V3), Limits::default(), move |stage, call| {
+            calls.set(calls.get() + u32::from(call.server == 0 && call.target.contains(Call::LAST_KNOWN)));
+            match call.server {
+                0 if calls.get() > refusals => waiting(stage, call, under(Rules::V3, 101, 20)),
+                1 => (30 * SECOND, waiting(stage, call, under(Rules::V3, 1001, 5)).1),
+                _ => failing(Fault::refusal(503, "it is catching up")),
             }
-            calls.set(calls.get() + u32::from(call.target.contains(Call::LAST_KNOWN)));
-            waiting(stage, call, if calls.get() > honest_calls { Script::at(given_up_at) } else { second })
         });
-        phone.prefer(0);
-        let found = finish(&phone, phone.last_known()).unwrap();
-        assert_eq!((found.header().header().height, phone.memory().fork().is_none()), (Height(5), true));
+        assert_nameless(&phone);
     }
 }
 
-/// Under rules 3 a later date that only f servers show may be a liar's, so the client does not wait for them.
 #[test]
-#[should_panic(expected = "LK2:")]
-fn a_slow_server_of_the_second_history_keeps_a_new_client_from_the_first() {
-    let calls = Cell::new(0);
-    let phone = phone(Limits::default(), move |stage, call| {
-        let second = Script { block_ms: 1, time: START.after(60 * SECOND), ..Script::at(5) };
-        match call.server {
-            0 => waiting(stage, call, Script::at(20)),
-            1 => {
-                calls.set(calls.get() + u32::from(call.target.contains(Call::LAST_KNOWN)));
-                (if calls.get() > 1 { 8 * SECOND } else { SECOND / 10 }, waiting(stage, call, second).1)
-            }
-            _ => failing(Fault::refusal(503, "it is catching up")),
-        }
+fn under_rules_3_a_client_does_not_call_every_server_for_each_query() {
+    let servers = |stage: &Stage, call: &Call| waiting(stage, call, under(Rules::V3, 102, 5));
+    let phone = phone_on(Stage::under(Rules::V3), Limits { timeout: 5 * SECOND, ..Limits::default() }, servers);
+    (0..3).for_each(|_| assert_nameless(&phone));
+    let targets = phone.platform.targets.borrow();
+    assert_eq!(targets.iter().filter(|target| target.contains(Call::LAST_KNOWN)).count(), SERVERS);
+}
+
+#[test]
+fn the_vote_for_rules_4_brings_it_although_servers_lag_behind_that() {
+    let stage = Stage::under(Rules::V3);
+    let vote = stage.vote(103, VOTE as usize);
+    let phone = phone_on(stage, Limits::default(), move |stage, call| match call.server {
+        ..4 => waiting(stage, call, Script { time: Timestamp(START.0 + 206), ..under(Rules::V3, 103, 2) }),
+        _ => after_vote(stage, call, &vote, under(Rules::V4, 103, 9)),
     });
-    let found = finish(&phone, phone.last_known()).unwrap();
-    assert_eq!(found.header().header().height, Height(5), "LK2: it has taken the history that was given up");
+    assert_eq!(height_found(&phone), 9);
+}
+
+/// The backup is of before the vote, so the second history is under rules 3 again.
+#[test]
+fn a_history_that_was_given_up_after_its_vote_gives_none() {
+    let stage = Stage::under(Rules::V3);
+    let vote = stage.vote(104, VOTE as usize);
+    for (height, delay) in [(2, Duration::ZERO), (2, SECOND / 10), (30, SECOND / 10)] {
+        let vote = vote.clone();
+        let phone = phone_on(Stage::under(Rules::V3), Limits::default(), move |stage, call| match call.server {
+            0 => after_vote(stage, call, &vote, under(Rules::V4, 104, 20)),
+            _ => (delay, waiting(stage, call, under(Rules::V3, 1004, height)).1),
+        });
+        assert_nameless(&phone);
+    }
+}
+
+/// Both histories then have the same name, epoch and keys. The client's file has the vote of the second.
+#[test]
+fn nor_does_it_once_the_second_has_voted_too() {
+    let mut stage = Stage::under(Rules::V3);
+    let (_, second) = (stage.vote(105, VOTE as usize), stage.vote(1005, VOTE as usize));
+    stage.network.epochs = encoded(&second);
+    let phone = phone_on(stage, Limits::default(), |stage, call| match call.server {
+        0 => waiting(stage, call, under(Rules::V4, 105, 20)),
+        _ => (SECOND / 10, waiting(stage, call, under(Rules::V4, 1005, 9)).1),
+    });
+    phone.prefer(0);
+    assert_eq!((height_found(&phone), phone.memory().fork().is_none()), (9, true));
 }
 
 /// The certificate may hold the liar's own signature, which it has shown to no peer.

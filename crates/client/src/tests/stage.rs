@@ -10,9 +10,9 @@ use std::{
     time::Duration,
 };
 use troth_model::{
-    Catalogue, Cell, Committee, Condition, Era, Genesis, Header, HeaderDomain, HeaderId, Moment, Network, Nonce, Order,
-    PublicKey, Query, Reply, Request, Rows, Scan, SecretKey, Signer, Stamp, StampDomain, Submission, Table, TableId,
-    TimeReading, Timestamp, Tree,
+    Catalogue, Cell, Committee, Condition, EpochConfig, EpochProof, Era, Genesis, Header, HeaderDomain, HeaderId,
+    Moment, Network, Nonce, Order, PublicKey, Query, Reply, Request, Rows, Rules, Scan, SecretKey, Signer, Stamp,
+    StampDomain, Submission, Table, TableId, TimeReading, Timestamp, Tree,
     proof::{Node, PieceHead, ProofWriter},
     row, seal, state, system, wire,
 };
@@ -56,9 +56,14 @@ pub struct Run<T> {
 
 impl Stage {
     pub fn new() -> Self {
+        Self::under(Rules::NEWEST)
+    }
+
+    /// Its scripts need the same rules, and a [`Script::block_ms`] that no other stage has.
+    pub fn under(rules: &'static Rules) -> Self {
         let mut keys: Vec<_> = (0..SERVERS as u8).map(|n| SecretKey::from_seed([n; 32])).collect();
         keys.sort_by_key(SecretKey::public);
-        let catalogue = Catalogue::new(system::tables());
+        let catalogue = Catalogue::with_rules(rules, system::tables());
         let committee = Committee(keys.iter().map(SecretKey::public).collect());
         let founding = Genesis { time: START, committee, catalogue: catalogue.hash(), tries: tries(&catalogue).hash() };
         let network = Network {
@@ -73,6 +78,16 @@ impl Stage {
             catalogue: catalogue.bytes().into(),
         };
         Self { network, keys }
+    }
+
+    /// Has the history with this `block_ms` adopt the newest rules at `height`. No script may have used it yet.
+    pub fn vote(&self, block_ms: u64, height: usize) -> EpochProof {
+        let founding = &self.network.founding;
+        let next = EpochConfig { rules: Rules::NEWEST.version, number: 1, committee: founding.committee.clone() };
+        let mut history = History::new(founding.header(), block_ms);
+        let header = history.end_epoch(height, next.hash());
+        assert!(HISTORIES.lock().unwrap().insert(block_ms, history).is_none());
+        EpochProof { certificate: self.certificate(header.id(), SERVERS), header, next }
     }
 
     pub fn signature_cache(&self) -> SignatureCache {

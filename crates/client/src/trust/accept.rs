@@ -4,9 +4,7 @@
 use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};
 use std::{sync::Arc, time::Duration};
-use troth_model::{
-    Catalogue, EpochProof, Freshness, Hash, Height, Moment, Reply, Request, Restart, TimeReading, Timestamp,
-};
+use troth_model::{Catalogue, EpochProof, Freshness, Hash, Height, Moment, Reply, Request, Restart, TimeReading};
 use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
 pub(crate) const DETOUR: Duration = Duration::from_millis(100);
@@ -36,8 +34,8 @@ pub(crate) struct Terms {
     pub may_lag: bool,
     /// Whether the header's age is not judged, because the caller has asked for the last known state.
     pub is_last_known: bool,
-    /// The earliest date that such a header may have, since the client has seen a certificate for one of that date.
-    pub dated_from: Timestamp,
+    /// The header that began the newest epoch, if the question looks up its height. The answer must be that very header.
+    pub epoch_start: Option<CertifiedHeader>,
 }
 
 impl Terms {
@@ -108,7 +106,7 @@ impl Client {
                 may_overlap,
                 may_lag: true,
                 is_last_known: false,
-                dated_from: Timestamp(0),
+                epoch_start: None,
             },
         )
     }
@@ -130,8 +128,12 @@ impl Client {
             return Err(Fault::Overtaken);
         }
         let (fix, age) = if terms.is_last_known {
-            if header.header().time < terms.dated_from {
-                return Err(Fault::Stale { got: header.header().height, seen: terms.floor });
+            if !catalogue.rules().names_histories {
+                return Err(Fault::Nameless);
+            } else if let Some(start) = &terms.epoch_start
+                && Fork::by_lineage(start, &header, &catalogue, reply.proofs)?.is_some()
+            {
+                return Err(Fault::Nameless);
             }
             // No caller sees this age. With it, the header's own date decides whether the longer cross-check is due.
             (self.clock.fix, Duration::ZERO)

@@ -34,8 +34,8 @@ pub struct Client {
     pub(crate) vouched: Option<(Now, Duration)>,
     /// See [`crate::LightClientOn::signs_of_halt`].
     pub(crate) signs_of_halt: u32,
-    /// When it last asked every server for its last known state, by the monotonic clock.
-    pub(crate) surveyed_at: Option<Duration>,
+    /// When it last asked every server for its last known state, by the monotonic clock, and one whose history had no name.
+    pub(crate) surveyed: Option<(Duration, Option<usize>)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -136,7 +136,7 @@ impl Client {
             dialling: Dialling::default(),
             vouched: None,
             signs_of_halt: 0,
-            surveyed_at: None,
+            surveyed: None,
         }
     }
 

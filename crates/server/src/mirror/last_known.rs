@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 use tokio::time::sleep;
-use troth_client::{LightClient, Limits};
+use troth_client::{LightClient, Limits, Unsent};
 use troth_database::State;
 use troth_model::{Header, Height};
 use troth_node::{Service, veto::Evidence};
@@ -13,6 +13,8 @@ use super::Upstreams;
 
 /// A running chain has usually given the mirror a recent header by then. It is also the pause between tries.
 const PAUSE: Duration = Duration::from_secs(1);
+/// The pause while the upstreams' rules allow no last known state.
+const NAMELESS_PAUSE: Duration = Duration::from_secs(30);
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 fn light_client(upstreams: &Upstreams) -> LightClient {
@@ -23,10 +25,10 @@ fn light_client(upstreams: &Upstreams) -> LightClient {
 pub async fn header(upstreams: &Upstreams, height: Height) -> Header {
     loop {
         sleep(PAUSE).await;
-        if let Ok(found) = light_client(upstreams).last_known().await
-            && let Ok(Some(header)) = found.header_at(height).await
-        {
-            return header;
+        match light_client(upstreams).last_known().await {
+            Ok(found) if let Ok(Some(header)) = found.header_at(height).await => return header,
+            Err(Unsent::Unanswered(error)) if error.is_nameless() => sleep(NAMELESS_PAUSE).await,
+            _ => {}
         }
     }
 }
@@ -47,6 +49,7 @@ pub async fn offer_saved(upstreams: Upstreams, service: Service, saved: (Header,
             (Ok(found), _) if *found.header() == own => break found.certificate().to_vec(),
             // A later date at a lower height shows that the mirror's history was given up.
             (Ok(found), _) if found.header().height >= own.height || found.header().time > own.time => return,
+            (Err(Unsent::Unanswered(error)), _) if error.is_nameless() => return,
             (_, Some(witnessed)) => break witnessed.certificate.clone(),
             (_, None) => {}
         }

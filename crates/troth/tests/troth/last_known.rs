@@ -1,11 +1,13 @@
 //! The last known state, from real servers that have started in a halt.
 
 use crate::{
+    governance::pass,
     harness::{Site, payment, until},
     mirrors::{assert_serves, kill, status, url, wait_for_blocks},
     restores::until_ready,
 };
 use serde_json::{Value, json};
+use troth_model::Rules;
 
 const PAYMENTS: &str = "SELECT id FROM entries ORDER BY id";
 const MIRROR: u16 = 10;
@@ -58,4 +60,27 @@ fn a_mirror_serves_it_after_a_restart_though_no_validator_is_up() {
     site.mirror(MIRROR, &[]);
     let after = last_known(&site, MIRROR, "home");
     assert_eq!((&after["rows"], &after["header"]), (&json!([[1]]), &before["header"]));
+}
+
+#[test]
+fn it_comes_with_the_vote_for_rules_4() {
+    let mut site = Site::openhand_under(Rules::V3, 4);
+    site.sql(&payment(1, 1, 7, 5)).expect("committed");
+    let halt = |site: &mut Site| {
+        wait_for_blocks(site, 4);
+        site.power_off(0..4);
+        (0..3).for_each(|server| site.serve(server));
+        until("they wait", || (0..3).all(|server| status(site, server)["awaited"] == json!([3])));
+    };
+    halt(&mut site);
+    let refused = site.sql_with(&["--last-known", "--timeout", "5", "--home", "early"], PAYMENTS).expect("timeout");
+    assert!(refused["reason"].as_str().unwrap().contains("voted for rules 4"), "{refused}");
+
+    site.serve(3);
+    (0..4).for_each(|n| until_ready(&site, n));
+    until("all have announced", || site.rows("SELECT count(*) FROM troth_servers WHERE rules >= 4") == json!([[4]]));
+    pass(&site, "SET RULES 4");
+    until("rules 4 apply", || site.sql("SELECT count(*) FROM troth_erasures").code == 0);
+    halt(&mut site);
+    assert_eq!(last_known(&site, 0, "late")["rows"], json!([[1]]));
 }

@@ -58,7 +58,7 @@ async function readLastKnown({ cluster, comparison }: Scenario, settled: number)
 export const HALT: Event = {
   name: "halt",
   isFault: true,
-  isPossible: (scenario) => scenario.cluster.isUpgraded(),
+  isPossible: (scenario) => scenario.comparison.workload.hasNewestRules,
   async play(scenario) {
     const { cluster, comparison, random, traffic } = scenario;
     const settled = await cluster.settle();

@@ -3,7 +3,7 @@
 //! The result decides only whom to ask, and for which height. The client accepts no header by it, and learns only the proofs of
 //! epochs that the replies bring.
 
-use super::{super::first_to_finish, smallest_query};
+use super::super::first_to_finish;
 use crate::{Call, Delivery, Fault, LightClientOn, Platform, Question, request::buffers::Buffers};
 use futures_util::future::{Either, select};
 use std::{
@@ -11,7 +11,7 @@ use std::{
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
-use troth_model::{Header, Height, Query, Reply, Request, Timestamp};
+use troth_model::{Header, Height, Query, Reply, Request, Rules};
 
 /// How long silent addresses are awaited once f + 1 servers have answered, of which one is honest, and while fewer have.
 /// On a slow link it is twice the time that the last of those answers took.
@@ -20,19 +20,6 @@ const WAIT_FOR_ENOUGH: Duration = Duration::from_secs(2);
 
 /// The place that was called, and its reply.
 type Returned = (usize, Result<Delivery, Fault>);
-
-/// Dates rise with the height within one history. Of two histories, the one that was given up may be the longer, but it is the older.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank {
-    pub time: Timestamp,
-    pub height: Height,
-}
-
-impl Rank {
-    fn of(header: &Header) -> Self {
-        Self { time: header.time, height: header.height }
-    }
-}
 
 pub(super) struct Survey<'a, D, F> {
     light_client: &'a LightClientOn<D>,
@@ -53,7 +40,7 @@ impl<'a, D: Platform> Survey<'a, D, ()> {
         let (body, epoch, servers) = {
             let client = light_client.client();
             let trust = client.signature_cache.trust();
-            let request = Request::new(client.memory.floor(), client.memory.catalogue.hash(), smallest_query());
+            let request = Request::new(client.memory.floor(), client.memory.catalogue.hash(), Header::query(Height(0)));
             let request = Request { epoch: trust.epoch(), history: trust.history().later_name(), ..request };
             (request.encode(), trust.epoch(), client.selector.servers())
         };
@@ -105,7 +92,13 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
         let (reply, mut client) = (Reply::decode(&delivery.body).ok()?, self.light_client.client());
         // Later requests ask from the epoch that the first proof leads to, so no other reply would bring its rival.
         _ = client.follow(reply.epochs, self.epoch);
-        client.signature_cache.certify(reply.header.clone(), reply.certificate).ok().and(Some(reply.header))
+        // A header beyond the known end of its epoch counts too, as the sign of a second history.
+        let (header, trust) = (reply.header.clone(), client.signature_cache.trust());
+        let certified = match header.epoch < trust.epoch() && trust.check_place(&header).is_err() {
+            true => trust.as_of(header.epoch).certify(header, reply.certificate),
+            false => client.signature_cache.certify(header, reply.certificate),
+        };
+        certified.ok().and(Some(reply.header))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -117,16 +110,33 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
     }
 
     /// Retired keys could sign a header of any height, so only those of the newest epoch count.
-    pub fn highest(&self) -> Option<Rank> {
+    pub fn highest(&self) -> Option<&Header> {
         let trust = self.light_client.client().signature_cache.trust();
-        self.found.iter().filter(|(_, header)| trust.is_current(header)).map(|(_, header)| Rank::of(header)).max()
+        let headers = self.found.iter().map(|(_, header)| header);
+        headers.filter(|header| trust.is_current(header)).max_by_key(|header| header.height)
     }
 
-    pub fn servers_from(&self, rank: Rank) -> Vec<usize> {
-        self.found.iter().filter(|(_, header)| Rank::of(header) >= rank).map(|&(server, _)| server).collect()
+    /// A server whose header is of rules that name no history, unless it merely lags behind the vote that ended those.
+    pub fn nameless_server(&self) -> Option<usize> {
+        let trust = self.light_client.client().signature_cache.trust();
+        let is_nameless = |header: &Header| {
+            let rules = match header.epoch.checked_sub(1).and_then(|before| trust.proof(before)) {
+                Some(proof) => Rules::of_version(proof.next.rules).ok(),
+                None => Some(trust.catalogue().rules()),
+            };
+            let lags = header.epoch < trust.epoch() && trust.check_place(header).is_ok();
+            rules.is_some_and(|rules| !rules.names_histories) && !lags
+        };
+        self.found.iter().find(|(_, header)| is_nameless(header)).map(|&(server, _)| server)
     }
 
-    pub fn forget_from(&mut self, rank: Rank) {
-        self.found.retain(|(_, header)| Rank::of(header) < rank);
+    pub fn servers_from(&self, height: Height) -> Vec<usize> {
+        let trust = self.light_client.client().signature_cache.trust();
+        let found = self.found.iter().filter(|(_, header)| header.height >= height && trust.is_current(header));
+        found.map(|&(server, _)| server).collect()
+    }
+
+    pub fn forget_from(&mut self, height: Height) {
+        self.found.retain(|(_, header)| header.height < height);
     }
 }
