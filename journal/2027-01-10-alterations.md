@@ -84,4 +84,6 @@ Indexes, a materialized view, percentiles, an erasure and past answers over fill
 - **A write carries its catalogue.** The proxy's fix was its own, while the SDKs and the command took the catalogue that the client had when it ran or signed the write. The binder now puts the height into the write.
   It is the catalogue's last alteration and not the table's, since a transaction names the least height of its writes, and would otherwise always abort if another of its tables had been altered later.
 - **Packing.** The review was wrong that fills need nothing there. An image was taken apart into true values and put together as stored ones, so it failed its round trip and fell back to zstd. No row was lost.
-- **A required column in a proposal** still stays if its constraint fails, which is AL1.
+- **A required column in a proposal** stayed if its constraint failed (AL1). Validators now reject `PROPOSE` and `ENACT` while the table has a row.
+  That alone left a gap, since the rest of the enacting block runs under the old catalogue. So a row that comes later in that block is rejected, as it would be in the next.
+  Dropping the column when its job fails was the other choice, but the rest of the proposal would have stayed. The proxy still looks first, since it commits a transaction's writes before it proposes.

@@ -4,13 +4,15 @@
 //! key voids the thief's approvals, and dropping a member voids the member's.
 
 use super::{
-    Failure, Signer, capacity, erase, jobs, keys, members, notices, servers, sites, tables::Tables, votes, witnesses,
+    Failure, Signer, capacity, erase, jobs, keys, members, notices, rules, servers, sites, tables::Tables, votes,
+    witnesses,
 };
 use crate::{State, price::encoded_length, schema::GovernanceTables};
 use std::sync::Arc;
 use troth_model::{
     Approval, Catalogue, Cell, Change, ColumnId, Condition, Consent, EpochConfig, Governance, Hash, Malformed,
-    Proposal, PublicKey, Reason, Rules, SchemaChange, SignedTransaction, Value, Version, Vote, row, supermajority,
+    Proposal, PublicKey, Reason, Rules, SchemaChange, SignedTransaction, TableId, Value, Version, Vote, row,
+    supermajority,
     system::{approvals, proposals},
     wire,
 };
@@ -201,7 +203,18 @@ fn catalogue_after(tables: &mut Tables, changes: &[Change]) -> Result<Option<Cat
     let bytes = stages * catalogue.bytes().len() + (stages - 1) * edit_bytes;
     let height = tables.version().height();
     tables.work.charge((bytes / CATALOGUE_BYTES_PER_WORK + WORK_PER_EDIT_BYTE * edit_bytes) as u64)?;
-    change.apply_at(catalogue, height).map(Some).map_err(Failure::Rejected)
+    let after = change.apply_at(catalogue, height).map_err(Failure::Rejected)?;
+    // A table that this block has created has no rows yet.
+    let old_tables = catalogue.tables().iter().take(tables.schema().catalogue.tables().len());
+    let needing_no_rows = (0..).map(TableId).zip(old_tables).filter_map(|(id, old)| {
+        rules::fills_required_columns(tables.parent.rules(), id, old, &after).err().map(|reason| (id, reason))
+    });
+    for (id, reason) in Vec::from_iter(needing_no_rows) {
+        if !tables.select(id, &Condition::TRUE, 1)?.is_empty() {
+            return Err(Failure::Rejected(reason));
+        }
+    }
+    Ok(Some(after))
 }
 
 /// Rejects an `ENACT` after which the `next` epoch could not begin, because its rules would make the catalogue too large.

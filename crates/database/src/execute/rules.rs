@@ -2,12 +2,20 @@
 
 use super::{Failure, folded, tables::Tables};
 use troth_model::{
-    Cell, ColumnId, Condition, Reason, Rule, RuleKind, Table, TableId, Value,
+    Catalogue, Cell, ColumnId, Condition, Reason, Rule, RuleKind, Rules, Table, TableId, Value,
     reason::{Columns, Constraint, Name},
     row,
 };
 
 pub use troth_model::row_rules::*;
+
+/// Fails if the table gains a `NOT NULL` column in the `next` catalogue that any row of the `old` table would lack.
+/// That constraint's job would fail too, but only once the column was there to stay.
+pub fn fills_required_columns(rules: &Rules, id: TableId, old: &Table, next: &Catalogue) -> Result<(), Reason> {
+    let new = &next.tables()[usize::from(id.0)];
+    let Some(column) = new.required_column_missing_in(old).filter(|_| rules.has_alterations) else { return Ok(()) };
+    Err(Reason::NotNull { table: Name::new(&new.name), column: Name::new(&new.columns[column.index()].name) })
+}
 
 pub fn has_every_column(table: &Table, values: &[Value]) -> Result<(), Reason> {
     let expected = table.declared().len() as u32;

@@ -241,6 +241,9 @@ impl<'a> Run<'_, 'a> {
             self.read_height.iter().try_for_each(|&height| conflict::check_replaced(tables, height, id, row))?;
             tables.remove(id, bytes)?;
         }
+        if let Some(next) = tables.next_catalogue.as_ref().filter(|_| !new.is_empty()) {
+            rules::fills_required_columns(tables.parent.rules(), id, table, next).map_err(Failure::Rejected)?;
+        }
         for row in new {
             tables.pay_for_rules(id, row)?;
             rules::is_sound(table, row, tables.now())

@@ -219,6 +219,13 @@ impl Table {
         fills.filter_map(|fill| fill.cell().bytes()).map(<[u8]>::len).sum::<usize>() <= Self::FILL_BYTES_MAX
     }
 
+    /// A column that it has gained since it was `old`, that is NULL in every row of that, and that may not be.
+    pub fn required_column_missing_in(&self, old: &Self) -> Option<ColumnId> {
+        let is_required = |id: &ColumnId| self.all_rules().any(|rule| rule.kind == RuleKind::not_null(*id));
+        let added = (old.columns.len()..self.columns.len()).filter(|&place| self.columns[place].fill == Value::Null);
+        added.map(|place| ColumnId(place as u8)).find(is_required)
+    }
+
     pub fn is_alterable(&self) -> bool {
         !self.is_system() && !self.is_dropped()
     }

@@ -12,9 +12,7 @@ use crate::{
     problem::{Checked, Problem},
 };
 use troth_client::Selected;
-use troth_model::{
-    Change, ColumnId, Datum, Governance, Proposal, Reason, RuleKind, SchemaChange, Statement, Value, wire,
-};
+use troth_model::{Change, Datum, Governance, Proposal, Reason, SchemaChange, Statement, wire};
 use troth_sql::{Command, SqlError, change_of_schema, quoted_name};
 
 impl Session<'_> {
@@ -110,16 +108,12 @@ impl Session<'_> {
         self.transaction.put_savepoints_out_of_reach();
     }
 
-    /// The job of a new `NOT NULL` column with no default would fail on any row, but only once the column was there to stay.
+    /// Validators reject a new `NOT NULL` column with no default too, but only once the transaction's earlier writes have committed.
     fn check_required_columns(&mut self, change: &SchemaChange) -> Checked<()> {
         let before = self.ledger.catalogue();
         let Ok(after) = change.apply(&before) else { return Ok(()) };
         for (old, new) in before.tables().iter().zip(after.tables()) {
-            let is_unmet = |id: &ColumnId| {
-                new.columns[id.index()].fill == Value::Null
-                    && new.all_rules().any(|rule| rule.kind == RuleKind::not_null(*id))
-            };
-            if let Some(id) = (old.columns.len() as u8..new.columns.len() as u8).map(ColumnId).find(is_unmet)
+            if let Some(id) = new.required_column_missing_in(old)
                 && let Some(rows) = self.rows_of(&format!("SELECT 1 FROM {} LIMIT 1", quoted_name(&old.name)))?
                 && !rows.is_empty()
             {

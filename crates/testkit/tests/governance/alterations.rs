@@ -412,3 +412,44 @@ fn a_network_under_rules_3_alters_nothing() {
     newest.pass(rename);
     assert!(newest.sign(1, "DELETE FROM memos").check_allowed_by(Rules::V3).is_err());
 }
+
+const REQUIRE: &str = "ALTER TABLE notes ADD tag TEXT; ALTER TABLE notes ADD size INT NOT NULL";
+
+#[test]
+fn a_required_column_that_old_rows_lack_is_not_added() {
+    let mut network = Network::new();
+    let early = network.approved(REQUIRE);
+    assert_eq!(network.run(1, "INSERT INTO notes VALUES (1, 1)"), COMMITTED);
+    assert_eq!(network.enact(early), "not_null");
+    for changes in [REQUIRE, "ALTER TABLE notes ADD size INT; ALTER TABLE notes ALTER size SET NOT NULL"] {
+        assert_eq!(network.try_to_propose(changes), "not_null");
+    }
+    let (_, notes) = network.chain.catalogue().find("notes").unwrap();
+    assert!(notes.column("tag").is_none() && notes.column("size").is_none());
+
+    assert_eq!(network.run(1, "DELETE FROM notes WHERE id = 1"), COMMITTED);
+    assert_eq!(network.enact(early), COMMITTED);
+    network.finish_jobs();
+    assert_eq!(network.run(1, "INSERT INTO notes (id, owner, size) VALUES (2, 1, NULL)"), "check_violation");
+    assert_eq!(network.run(1, "INSERT INTO notes (id, owner, size) VALUES (2, 1, 5)"), COMMITTED);
+}
+
+/// The rest of that block still runs under the old catalogue.
+#[test]
+fn a_row_and_a_required_column_that_it_lacks_do_not_both_commit_in_one_block() {
+    for order in [[0, 1], [1, 0]] {
+        let mut network = Network::new();
+        let proposal = network.approved(REQUIRE);
+        let sql = [format!("ENACT '{proposal}'"), "INSERT INTO notes VALUES (1, 1)".into()];
+        let block = order.map(|place| network.sign(1, &sql[place]));
+        assert_eq!(network.chain.commit(&block), []);
+        assert_eq!(block.map(|it| code(&network.chain.receipt(it.id()).unwrap())), [COMMITTED, "not_null"]);
+    }
+}
+
+#[test]
+fn under_rules_3_no_statement_adds_a_required_column() {
+    let network = Network::under(Rules::V3);
+    let sql = "PROPOSE 'Sizes' AS $$ ALTER TABLE notes ADD size INT NOT NULL $$";
+    assert!(troth_sql::parse(sql, &[], network.chain.catalogue()).is_err());
+}

@@ -44,15 +44,3 @@ fn a_member_cannot_inflate_anothers_answer_without_safeguards() {
     let bytes = network.rows("SELECT * FROM notes ORDER BY id LIMIT 20").concat().len();
     assert!(bytes < 20_000, "H5: the page takes {bytes} bytes");
 }
-
-#[test]
-#[should_panic(expected = "AL1:")]
-fn a_required_column_that_old_rows_lack_is_not_added() {
-    let mut network = Network::new();
-    assert_eq!(network.run(1, "INSERT INTO notes VALUES (1, 1)"), COMMITTED);
-    network.pass("ALTER TABLE notes ADD size INT NOT NULL");
-    network.finish_jobs();
-    assert_eq!(network.run(1, "INSERT INTO notes VALUES (2, 1)"), COMMITTED, "the constraint has failed");
-    let (_, notes) = network.chain.catalogue().find("notes").unwrap();
-    assert!(notes.column("size").is_none(), "AL1: the column has stayed without its constraint");
-}
