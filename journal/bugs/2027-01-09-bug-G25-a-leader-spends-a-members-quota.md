@@ -1,5 +1,5 @@
 ---
-state: open
+state: limit
 ---
 
 # G25: a Byzantine leader spends a member's quota
@@ -34,3 +34,13 @@ In a simulation, two members that overran their estimates had no honest leader s
 ## A third attempt
 
 Nobody paid, and each leader had an allowance for each member. [A review took it out](../2027-01-10-capacity-and-unfitted-bytes.md#an-independent-review), since members could use up another's allowance, and restarts could have an honest leader suspended.
+
+## Why it is a limit
+
+A block is ordered before it is executed, and a transaction's work is known only then. So an honest leader sometimes orders one that does not fit, and a faulty leader can make that very block. No rule of execution can treat the two differently.
+The bytes are in the log by then, and the table above has everyone who could pay for them. A charge on the leader or on the member that overran lets one party harm an honest one, and no charge lets it fill the log for free.
+
+Two more ideas fail too. A refund once the log is trimmed comes after the harm. Charging each transaction only once needs a record of it in the state, and leaves every further copy unpaid.
+What remains is to bound the unpaid bytes, by debts in the state for each pair of leader and member, or to have leaders execute before they propose. The first only moves the harm to the member's share of a block, as the third attempt showed. The second is another design of consensus.
+
+Today's rule costs a member only bytes that it signed, and only until an honest leader includes them or they expire. No answer is wrong, and no write is lost.
