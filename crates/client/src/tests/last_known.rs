@@ -363,3 +363,18 @@ fn no_strict_client_and_no_write_reads_it() {
     assert_eq!(query.finish().time, START);
     assert!(matches!(finish(&phone, phone.ask(&super::stage::query())), Err(Error::Timeout(_))));
 }
+
+/// The signs of a halt come only as the query for a current answer reaches servers, and each silent one has a whole turn.
+#[test]
+#[should_panic(expected = "LK3:")]
+fn silent_and_waiting_servers_together_leave_the_last_known_state_within_3_s() {
+    for site in 0..3 {
+        let phone = phone(Limits::default(), move |stage, call| match call.server % 3 == site {
+            true => silent(),
+            false => waiting(stage, call, Script::at(5)),
+        });
+        phone.prefer(site);
+        assert_eq!(height_found(&phone), 5);
+        assert!(phone.platform.steady.get() < 3 * SECOND, "LK3: it took {:?}", phone.platform.steady);
+    }
+}
