@@ -9,7 +9,7 @@ state: fixed
 2. After an empty first survey, `find_highest_header` accepted any header.
 3. It forgot a later date that at most f servers had shown, if they then took over about 2 s. Such a date may be a liar's, so waiting was no cure.
 
-**Fix.** A client takes no last known state under rules 3, and says that the network must vote. The ranking by date and the bound on dates are gone.
+**Fix.** A client takes no last known state under rules 3, and says that the network must vote. The ranking by date and the bound on dates are gone, and a date only ever withholds a state.
 
 The first guess was that this would be all. But the vote keeps the first history's name, which is the network's id, and so does a restart from a backup of before the vote. A header of rules 4 can thus belong to a history that was given up without a name.
 
@@ -18,7 +18,7 @@ The first guess was that this would be all. But the vote keeps the first history
 | is under rules 3 | is under either | Its state is refused for its rules, or for its ended epoch. |
 | has voted | began after the vote | The proof of the restart. |
 | has voted | is under rules 3 again | A header in the survey lies beyond the end of its epoch. The client then takes no state. |
-| has voted | has voted again | The two ends of that epoch differ, which stops a client that learns both. If its file has one, the other history's headers still have the right name, epoch and keys. So the search looks up the header that began the epoch, in place of the first header, and compares it. |
+| has voted | has voted again | The two ends of that epoch differ, which stops a client that learns both. If its file has one, the other history's headers still have the right name, epoch and keys. So the search looks up the header that began the epoch, in place of the first header, and compares it. The file may have the abandoned vote, so the client takes no state if the other history shows the later date. |
 
 **The price.** Whoever holds a quorum of the keys of an epoch under rules 3, and a listed address, can keep the last known state from clients. A mirror under rules 3 that starts in a halt follows only once the chain resumes, as in the last release.
 

@@ -11,7 +11,8 @@
 //! Where a restart from a backup gave its history no name, only the age of a header shows that it was given up. So there is no
 //! last known state under rules 3. The vote for rules 4 keeps the first name, and a restart from a backup of before the vote
 //! does too. Two more checks cover that. The state must descend from the header that began its epoch, which fails if the two
-//! histories have each voted. And no server in the survey may show that the rules 3 went on beyond that vote.
+//! histories have each voted. And no server in the survey may show that rules 3 went on beyond that vote, or a later
+//! header that descends from another vote.
 //!
 //! No [`Warrant`] and no [`PagedQuery`] leaves this module. A transaction takes its reads only from those, so it cannot rest on
 //! a last known answer.
@@ -31,9 +32,9 @@ use std::{
     time::Duration,
 };
 use survey::Survey;
-use troth_model::{Datum, Header, Height, Reply, Timestamp};
+use troth_model::{Datum, Header, Height, Query, Reply, Timestamp};
 use troth_sql::{Command, Heading, Sql};
-use troth_verify::CertifiedHeader;
+use troth_verify::{CertifiedHeader, TrustAnchor};
 
 /// Nothing else is asked while a current answer has been awaited for less than this.
 const HEAD_START: Duration = Duration::from_millis(500);
@@ -228,9 +229,7 @@ impl<D: Platform> LightClientOn<D> {
         };
         loop {
             let trust = self.client().signature_cache.trust();
-            let start = trust.proofs().last().map(|proof| trust.certify(proof.header.clone(), &proof.certificate));
-            let start = start.map(|start| start.expect("a proof that was followed has a certificate"));
-            let query = Header::query(start.as_ref().map_or(Height(0), |start| start.header().height));
+            let (start, query) = epoch_start(&trust);
             let routes = (0..self.client().selector.servers()).map(route).collect();
             let task = RequestTask::within(timeout, query, &self.client(), self.now());
             let mut task = task.routed(routes, false).at_least(least);
@@ -243,6 +242,14 @@ impl<D: Platform> LightClientOn<D> {
             }
         }
     }
+}
+
+/// The header that began the newest epoch, unless that is the first, and the query that shows whether a state descends from it.
+fn epoch_start(trust: &TrustAnchor) -> (Option<CertifiedHeader>, Query) {
+    let start = trust.proofs().last().map(|proof| trust.certify(proof.header.clone(), &proof.certificate));
+    let start = start.map(|start| start.expect("a proof that was followed has a certificate"));
+    let query = Header::query(start.as_ref().map_or(Height(0), |start| start.header().height));
+    (start, query)
 }
 
 /// It fails as any query does in a halt, since a current answer may still come.

@@ -303,6 +303,21 @@ fn nor_does_it_once_the_second_has_voted_too() {
     assert_eq!((height_found(&phone), phone.memory().fork().is_none()), (9, true));
 }
 
+#[test]
+fn nor_to_a_client_whose_file_has_the_vote_that_was_given_up() {
+    let (first, _) =
+        (Stage::under(Rules::V3).vote(106, VOTE as usize), Stage::under(Rules::V3).vote(1006, VOTE as usize));
+    for height in [9, 30] {
+        let mut stage = Stage::under(Rules::V3);
+        stage.network.epochs = encoded(&first);
+        assert_nameless(&phone_on(stage, Limits::default(), move |stage, call| match call.server {
+            0 => waiting(stage, call, under(Rules::V4, 106, 20)),
+            1 => (SECOND / 10, waiting(stage, call, under(Rules::V4, 1006, height)).1),
+            _ => failing(Fault::refusal(503, "it is catching up")),
+        }));
+    }
+}
+
 /// The certificate may hold the liar's own signature, which it has shown to no peer.
 #[test]
 #[should_panic(expected = "LK1:")]

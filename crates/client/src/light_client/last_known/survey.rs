@@ -3,7 +3,7 @@
 //! The result decides only whom to ask, and for which height. The client accepts no header by it, and learns only the proofs of
 //! epochs that the replies bring.
 
-use super::super::first_to_finish;
+use super::{super::first_to_finish, epoch_start};
 use crate::{Call, Delivery, Fault, LightClientOn, Platform, Question, request::buffers::Buffers};
 use futures_util::future::{Either, select};
 use std::{
@@ -11,7 +11,8 @@ use std::{
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
-use troth_model::{Header, Height, Query, Reply, Request, Rules};
+use troth_model::{Catalogue, Header, Height, Query, Reply, Request, Rules};
+use troth_verify::{CertifiedHeader, Fork};
 
 /// How long silent addresses are awaited once f + 1 servers have answered, of which one is honest, and while fewer have.
 /// On a slow link it is twice the time that the last of those answers took.
@@ -32,17 +33,23 @@ pub(super) struct Survey<'a, D, F> {
     took: Duration,
     /// Each server that has shown a certificate, with its header.
     found: Vec<(usize, Header)>,
+    /// The header that began `epoch`, and the catalogue that the calls named.
+    start: Option<CertifiedHeader>,
+    catalogue: Arc<Catalogue>,
+    /// Each server whose header of that epoch does not descend from `start`.
+    foreign: Vec<(usize, Header)>,
 }
 
 impl<'a, D: Platform> Survey<'a, D, ()> {
     pub fn begin(light_client: &'a LightClientOn<D>) -> Survey<'a, D, impl Future<Output = Returned> + use<'a, D>> {
         let (began, timeout) = (light_client.now().steady, light_client.limits().timeout);
-        let (body, epoch, servers) = {
+        let (body, epoch, servers, start, catalogue) = {
             let client = light_client.client();
             let trust = client.signature_cache.trust();
-            let request = Request::new(client.memory.floor(), client.memory.catalogue.hash(), Header::query(Height(0)));
+            let (start, query) = epoch_start(&trust);
+            let request = Request::new(client.memory.floor(), client.memory.catalogue.hash(), query);
             let request = Request { epoch: trust.epoch(), history: trust.history().later_name(), ..request };
-            (request.encode(), trust.epoch(), client.selector.servers())
+            (request.encode(), trust.epoch(), client.selector.servers(), start, client.memory.catalogue.clone())
         };
         let buffers = Arc::new(Buffers::default());
         let call = |server| {
@@ -51,7 +58,18 @@ impl<'a, D: Platform> Survey<'a, D, ()> {
             Box::pin(async move { (server, light_client.call_place(call, &AtomicUsize::new(0), &buffers).await) })
         };
         let (calls, until) = ((0..servers).map(call).collect(), began + timeout / 4);
-        Survey { light_client, calls, epoch, began, until, took: Duration::ZERO, found: Vec::new() }
+        Survey {
+            light_client,
+            calls,
+            epoch,
+            began,
+            until,
+            took: Duration::ZERO,
+            found: Vec::new(),
+            start,
+            catalogue,
+            foreign: Vec::new(),
+        }
     }
 }
 
@@ -75,7 +93,12 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
         let Either::Left(((server, result), _)) = select(first_to_finish(&mut self.calls), over).await else {
             return false;
         };
-        if let Some(header) = result.ok().and_then(|delivery| self.certified_header(&delivery)) {
+        let Some((header, is_foreign)) = result.ok().and_then(|delivery| self.certified_header(&delivery)) else {
+            return true;
+        };
+        if is_foreign {
+            self.foreign.push((server, header));
+        } else {
             self.found.push((server, header));
             self.took = self.light_client.now().steady.saturating_sub(self.began);
             let has_enough = self.found.len() > self.light_client.client().selector.faults;
@@ -88,7 +111,8 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
         true
     }
 
-    fn certified_header(&self, delivery: &Delivery) -> Option<Header> {
+    /// Also returns whether it is [foreign](Self::foreign).
+    fn certified_header(&self, delivery: &Delivery) -> Option<(Header, bool)> {
         let (reply, mut client) = (Reply::decode(&delivery.body).ok()?, self.light_client.client());
         // Later requests ask from the epoch that the first proof leads to, so no other reply would bring its rival.
         _ = client.follow(reply.epochs, self.epoch);
@@ -98,11 +122,18 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
             true => trust.as_of(header.epoch).certify(header, reply.certificate),
             false => client.signature_cache.certify(header, reply.certificate),
         };
-        certified.ok().and(Some(reply.header))
+        let certified = certified.ok()?;
+        let Some(start) = self.start.as_ref().filter(|_| reply.header.epoch == self.epoch) else {
+            return Some((reply.header, false));
+        };
+        let sent = (!reply.catalogue.is_empty()).then(|| troth_verify::catalogue(&certified, reply.catalogue));
+        let sent = sent.transpose().ok()?;
+        let fork = Fork::by_lineage(start, &certified, sent.as_ref().unwrap_or(&self.catalogue), reply.proofs).ok()?;
+        Some((reply.header, fork.is_some()))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.found.is_empty()
+        self.found.is_empty() && self.foreign.is_empty()
     }
 
     pub fn took(&self) -> Duration {
@@ -117,7 +148,9 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
     }
 
     /// A server whose header is of rules that name no history, unless it merely lags behind the vote that ended those.
+    /// Or one whose foreign header is the latest, since the client's own proof may be of the history that was given up.
     pub fn nameless_server(&self) -> Option<usize> {
+        let latest = self.highest().map(|header| header.time);
         let trust = self.light_client.client().signature_cache.trust();
         let is_nameless = |header: &Header| {
             let rules = match header.epoch.checked_sub(1).and_then(|before| trust.proof(before)) {
@@ -127,7 +160,8 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
             let lags = header.epoch < trust.epoch() && trust.check_place(header).is_ok();
             rules.is_some_and(|rules| !rules.names_histories) && !lags
         };
-        self.found.iter().find(|(_, header)| is_nameless(header)).map(|&(server, _)| server)
+        let foreign = self.foreign.iter().find(|(_, header)| trust.is_current(header) && Some(header.time) > latest);
+        self.found.iter().find(|(_, header)| is_nameless(header)).or(foreign).map(|&(server, _)| server)
     }
 
     pub fn servers_from(&self, height: Height) -> Vec<usize> {
