@@ -104,15 +104,14 @@ fn waiting(stage: &Stage, call: &Call, script: Script) -> Response {
     } else if !call.target.contains(Call::LAST_KNOWN) {
         return failing(Fault::refusal(503, "it is catching up"));
     }
-    let (request, reply) = (Request::decode(&call.body).unwrap(), stage.reply(script));
+    let (block_ms, request, reply) = (script.block_ms, Request::decode(&call.body).unwrap(), stage.reply(script));
     let Some(floor) = (0..=VOTE).map(Height).find(|&height| request.query == Header::query(height)) else {
         return soon(stage.date(&call.body, reply, START));
     };
     // The lineage to that header is the proof of this query.
-    let from_first = Request { floor, catching_up: true, ..request };
-    let reply = stage.date(&from_first.encode(), reply, START);
     let reply = Reply::decode(&reply).unwrap();
-    soon(stage.date(&call.body, Reply { proofs: reply.lineage, lineage: &[], ..reply }.encode(), START))
+    let proofs = &super::stage::lineage(block_ms, floor, reply.header.height);
+    soon(stage.date(&call.body, Reply { proofs, ..reply }.encode(), START))
 }
 
 fn fall_back(phone: &LightClientOn<Device>) -> Result<LastKnownState<Device>, Error> {
@@ -254,6 +253,24 @@ fn a_slow_server_of_the_second_history_keeps_a_new_client_from_the_first() {
     }
 }
 
+/// The quickest server holds the first history, which may be the longer, and may show the second to the survey.
+#[test]
+fn a_new_client_takes_no_state_of_a_history_that_was_given_up() {
+    for (given_up_at, honest_calls) in [(20, 0), (3, 0), (20, 1)] {
+        let calls = Cell::new(0);
+        let phone = phone_on(Stage::under(Rules::V3), Limits::default(), move |stage, call| {
+            let (first, second) = (under(Rules::V3, 110, given_up_at), under(Rules::V3, 1010, 5));
+            if call.server > 0 {
+                return (SECOND / 10, waiting(stage, call, second).1);
+            }
+            calls.set(calls.get() + u32::from(call.target.contains(Call::LAST_KNOWN)));
+            waiting(stage, call, if calls.get() > honest_calls { first } else { second })
+        });
+        phone.prefer(0);
+        assert_nameless(&phone);
+    }
+}
+
 #[test]
 fn under_rules_3_a_client_does_not_call_every_server_for_each_query() {
     let servers = |stage: &Stage, call: &Call| waiting(stage, call, under(Rules::V3, 102, 5));
@@ -272,6 +289,39 @@ fn the_vote_for_rules_4_brings_it_although_servers_lag_behind_that() {
         _ => after_vote(stage, call, &vote, under(Rules::V4, 103, 9)),
     });
     assert_eq!(height_found(&phone), 9);
+}
+
+#[test]
+fn a_chain_that_halts_at_its_vote_has_it() {
+    let (stage, script) = (Stage::under(Rules::V3), || under(Rules::V3, 109, VOTE));
+    let (vote, reply) = (stage.vote(109, VOTE as usize), stage.reply(script()));
+    let Reply { header, certificate, .. } = Reply::decode(&reply).unwrap();
+    let vote = EpochProof { header, certificate: certificate.into(), ..vote };
+    let phone = phone_on(stage, Limits::default(), move |stage, call| after_vote(stage, call, &vote, script()));
+    assert_eq!(height_found(&phone), VOTE);
+}
+
+/// That history was the longer, so its header lies beyond the end of the epoch.
+#[test]
+fn a_liar_with_a_header_of_a_history_that_ended_before_the_vote_withholds_nothing() {
+    let stage = Stage::under(Rules::V3);
+    let vote = stage.vote(2007, VOTE as usize);
+    let phone = phone_on(stage, Limits::default(), move |stage, call| match call.server {
+        0 => waiting(stage, call, under(Rules::V3, 107, 20)),
+        _ => after_vote(stage, call, &vote, under(Rules::V4, 2007, 9)),
+    });
+    assert_eq!(height_found(&phone), 9);
+}
+
+#[test]
+fn a_history_that_voted_on_clocks_that_were_far_ahead_gives_none() {
+    let stage = Stage::under(Rules::V3);
+    let block_ms = HALT.as_millis() as u64;
+    let vote = stage.vote(block_ms, VOTE as usize);
+    assert_nameless(&phone_on(stage, Limits::default(), move |stage, call| match call.server {
+        0 => after_vote(stage, call, &vote, under(Rules::V4, block_ms, 20)),
+        _ => waiting(stage, call, under(Rules::V3, 108, 30)),
+    }));
 }
 
 /// The backup is of before the vote, so the second history is under rules 3 again.

@@ -11,8 +11,8 @@ use std::{
 };
 use troth_model::{
     Catalogue, Cell, Committee, Condition, EpochConfig, EpochProof, Era, Genesis, Header, HeaderDomain, HeaderId,
-    Moment, Network, Nonce, Order, PublicKey, Query, Reply, Request, Rows, Rules, Scan, SecretKey, Signer, Stamp,
-    StampDomain, Submission, Table, TableId, TimeReading, Timestamp, Tree,
+    Height, Moment, Network, Nonce, Order, PublicKey, Query, Reply, Request, Rows, Rules, Scan, SecretKey, Signer,
+    Stamp, StampDomain, Submission, Table, TableId, TimeReading, Timestamp, Tree,
     proof::{Node, PieceHead, ProofWriter},
     row, seal, state, system, wire,
 };
@@ -205,6 +205,11 @@ impl Stage {
         let message = HeaderDomain::new(&self.network.founding).message(&header);
         header.certificate(SERVERS, &self.keys[..signers].iter().map(|key| key.sign(&message)).enumerate().collect())
     }
+}
+
+/// Looks up the header at `floor` under the one at `height`, in the history with this `block_ms`.
+pub fn lineage(block_ms: u64, floor: Height, height: Height) -> Vec<u8> {
+    HISTORIES.lock().unwrap().get_mut(&block_ms).unwrap().lineage(floor.0 as usize, height.0 as usize)
 }
 
 impl Script {

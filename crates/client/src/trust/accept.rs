@@ -4,7 +4,9 @@
 use super::clock::TimeBound;
 use crate::{Client, Fault, Now, Question};
 use std::{sync::Arc, time::Duration};
-use troth_model::{Catalogue, EpochProof, Freshness, Hash, Height, Moment, Reply, Request, Restart, TimeReading};
+use troth_model::{
+    Catalogue, EpochProof, Freshness, Hash, Height, Moment, Reply, Request, Restart, Rules, TimeReading,
+};
 use troth_verify::{CertifiedHeader, Fork, Rejection, Verified};
 
 pub(crate) const DETOUR: Duration = Duration::from_millis(100);
@@ -128,13 +130,7 @@ impl Client {
             return Err(Fault::Overtaken);
         }
         let (fix, age) = if terms.is_last_known {
-            if !catalogue.rules().names_histories {
-                return Err(Fault::Nameless);
-            } else if let Some(start) = &terms.epoch_start
-                && Fork::by_lineage(start, &header, &catalogue, reply.proofs)?.is_some()
-            {
-                return Err(Fault::Nameless);
-            }
+            self.check_named(&header, &catalogue, terms, reply.proofs)?;
             // No caller sees this age. With it, the header's own date decides whether the longer cross-check is due.
             (self.clock.fix, Duration::ZERO)
         } else if self.limits.undated && terms.freshness == Freshness::Known {
@@ -170,6 +166,27 @@ impl Client {
         }
         self.clock.fix = fix;
         Ok((answer, age, catalogue))
+    }
+
+    /// Refuses a last known state if only its age could show that its history was given up.
+    fn check_named(
+        &self,
+        header: &CertifiedHeader,
+        catalogue: &Catalogue,
+        terms: &Terms,
+        proofs: &[u8],
+    ) -> Result<(), Fault> {
+        // The chain can halt at the header that ends rules 3, whose catalogue still has those.
+        let trust = self.signature_cache.trust();
+        let rules = match trust.proofs().last().filter(|end| end.header == *header.header()) {
+            Some(end) => Rules::of_version(end.next.rules).ok(),
+            None => Some(catalogue.rules()),
+        };
+        let is_foreign = match &terms.epoch_start {
+            Some(start) => Fork::by_lineage(start, header, catalogue, proofs)?.is_some(),
+            None => false,
+        };
+        if is_foreign || !rules.is_some_and(|rules| rules.names_histories) { Err(Fault::Nameless) } else { Ok(()) }
     }
 
     /// Checks that the header of `reply` is certified, is of the newest epoch, and continues the history that the client knows.

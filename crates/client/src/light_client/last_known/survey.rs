@@ -147,10 +147,10 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
         headers.filter(|header| trust.is_current(header)).max_by_key(|header| header.height)
     }
 
-    /// A server whose header is of rules that name no history, unless it merely lags behind the vote that ended those.
+    /// A server whose header is of rules that name no history, unless it is from before the vote that ended those.
     /// Or one whose foreign header is the latest, since the client's own proof may be of the history that was given up.
     pub fn nameless_server(&self) -> Option<usize> {
-        let latest = self.highest().map(|header| header.time);
+        let (latest, now) = (self.highest().map(|header| header.time), self.light_client.now().wall);
         let trust = self.light_client.client().signature_cache.trust();
         let is_nameless = |header: &Header| {
             let rules = match header.epoch.checked_sub(1).and_then(|before| trust.proof(before)) {
@@ -158,7 +158,11 @@ impl<D: Platform, F: Future<Output = Returned>> Survey<'_, D, F> {
                 None => Some(trust.catalogue().rules()),
             };
             let lags = header.epoch < trust.epoch() && trust.check_place(header).is_ok();
-            rules.is_some_and(|rules| !rules.names_histories) && !lags
+            // Anybody may have kept a header of a history that was given up before the vote. It can be higher than the vote,
+            // but it is older. That shows nothing if the vote is dated ahead of the device's clock.
+            let end = trust.proof(header.epoch).map(|proof| proof.header.time);
+            let is_older = end.is_some_and(|end| header.time < end && end < now);
+            rules.is_some_and(|rules| !rules.names_histories) && !lags && !is_older
         };
         let foreign = self.foreign.iter().find(|(_, header)| trust.is_current(header) && Some(header.time) > latest);
         self.found.iter().find(|(_, header)| is_nameless(header)).or(foreign).map(|&(server, _)| server)
