@@ -25,3 +25,15 @@ The first guess was that this would be all. But the vote keeps the first history
 **What no client can see.** If no server of the second history answers in time, an abandoned state of rules 4 looks like any halt. Its date is true. The guarantee says so.
 
 **Tests.** `a_slow_server_of_the_second_history`, `a_history_that_was_given_up_after_its_vote`, `nor_does_it_once_the_second_has_voted_too`, and `it_comes_with_the_vote_for_rules_4` on real processes.
+
+## An independent review
+
+| What broke | Fix |
+|---|---|
+| A network restarts under rules 3, and votes before it has reached its old height. Any old header above the vote then looked like a second history, so one liar or one forgotten mirror could withhold the state for ever. | A header that is dated before the end of its epoch is ignored, unless that end is ahead of the device's clock. |
+| A chain that halted at the very header of its vote had no last known state, since that header's catalogue still has rules 3. A liar could also show that header to a starting mirror, which then never offered its saved state. | That header counts under the rules that it begins. |
+| The mirror's test in `forks.rs` passed whatever the mirror served, since the client now refuses rules 3 itself. | It reads the mirror's own reply. |
+
+The deleted test of a quick server of the first history is back with its three cases, and now expects a refusal.
+In a network that was founded under rules 4, no certified header is nameless or foreign, so a liar gains nothing new. A server that lags behind the vote withholds nothing, once one other has shown the vote in time.
+If none has, a client whose file is older than the vote refuses for 30 s. The guarantee already asks for an honest server that answers in time.

@@ -644,7 +644,13 @@ fn a_mirror_that_starts_beside_a_shorter_second_history_serves_no_last_known_sta
     site.mirror(4, &[]);
     until("the mirror is ahead", || said(&site, 4).contains("which no upstream has reached"));
     let options = ["--last-known", "--timeout", "4", "--server", &url(&site, 4), "--home", "new"];
-    site.sql_with(&options, "SELECT id FROM entries").expect("timeout");
+    let refused = site.sql_with(&options, "SELECT id FROM entries").expect("timeout");
+    // A client refuses any state of rules 3, so its reason and the mirror's own reply show that none was offered.
+    assert!(!refused["reason"].as_str().unwrap().contains("voted for rules 4"), "{refused}");
+    let body = Request::new(Height(0), site.light_client().catalogue().hash(), Header::query(Height(0))).encode();
+    let question = Exchange { method: "POST".into(), target: "/v1/query?last-known".into(), body };
+    let [of_voter, of_mirror] = [0, 4].map(|n| question.pass_to(&url(&site, n)).unwrap().head);
+    assert!(of_voter.starts_with("HTTP/1.1 200") && of_mirror.starts_with("HTTP/1.1 503"), "{of_voter}{of_mirror}");
 }
 
 /// The first repetition finds the fork, and the second finds its evidence in the home.

@@ -3,6 +3,7 @@
 use crate::{
     governance::pass,
     harness::{Site, payment, until},
+    histories::{restart, with_a_backup},
     mirrors::{assert_serves, kill, status, url, wait_for_blocks},
     restores::until_ready,
 };
@@ -83,4 +84,20 @@ fn it_comes_with_the_vote_for_rules_4() {
     until("rules 4 apply", || site.sql("SELECT count(*) FROM troth_erasures").code == 0);
     halt(&mut site);
     assert_eq!(last_known(&site, 0, "late")["rows"], json!([[1]]));
+}
+
+/// The header that began the epoch is then the restart's.
+#[test]
+fn after_a_restart_from_a_backup_it_is_of_the_new_history() {
+    let (mut site, from) = with_a_backup(4);
+    site.sql(&payment(2, 1, 7, 5)).expect("committed");
+    restart(&mut site, 4, from);
+    site.sql_with(&["--home", "writer"], &payment(3, 1, 7, 5)).expect("committed");
+    wait_for_blocks(&site, 4);
+    site.power_off(0..4);
+    (0..3).for_each(|server| site.serve(server));
+    until("they wait", || (0..3).all(|server| status(&site, server)["awaited"] == json!([3])));
+    for home in ["new", "writer"] {
+        assert_eq!(last_known(&site, 0, home)["rows"], json!([[1], [3]]));
+    }
 }
