@@ -2,7 +2,8 @@
 //!
 //! A memo is given out only for the very subtree that it was made from, so it is never stale. It is filed under its subject
 //! alone, and so replaces the memo of the version before. Most subjects never come again, and keeping their memos would cost
-//! more than the rest save. So a subject has a memo only once it has been seen before.
+//! more than the rest save. So a subject has a memo only once it has been worked out before. A reader that stops for the disk and
+//! starts again has not done that.
 
 use crate::{Node, prefetch};
 use quick_cache::{Weighter, sync::Cache};
@@ -34,9 +35,11 @@ type Key = (TrieId, u64);
 pub struct Memo<'a> {
     memos: &'a Memos,
     key: Key,
-    /// What a memo for this subject starts with. The seal of its subtree follows.
+    /// What a memo for this subject starts with. The seal of its subtree follows. It is empty if the subject is new.
     head: Vec<u8>,
     kept: Option<Arc<[u8]>>,
+    mark: u32,
+    slot: &'a AtomicU32,
 }
 
 impl Memos {
@@ -51,28 +54,39 @@ impl Memos {
         self.kept.weight()
     }
 
-    /// Returns `None` unless the subject seems to have been seen before.
+    /// Returns `None` if there is no room for any memo.
     pub fn place(&self, trie: TrieId, subject: &[u8]) -> Option<Memo<'_>> {
         let hash = self.secret.hash_one((trie, subject));
         let (mark, slot) = ((hash >> 32) as u32, &self.marks[(hash as usize).checked_rem(self.marks.len())?]);
-        if slot.load(Relaxed) != mark && slot.swap(mark, Relaxed) != mark {
-            return None;
+        let mut memo = Memo { memos: self, key: (trie, hash), head: Vec::new(), kept: None, mark, slot };
+        if slot.load(Relaxed) == mark {
+            memo.head.reserve_exact(subject.len() + 4);
+            wire::put_bytes(&mut memo.head, subject);
+            memo.kept = self.kept.get(&memo.key).inspect(|kept| prefetch::start_of(kept));
         }
-        let (key, mut head) = ((trie, hash), Vec::with_capacity(subject.len() + 4));
-        wire::put_bytes(&mut head, subject);
-        let kept = self.kept.get(&key).inspect(|kept| prefetch::start_of(kept));
-        Some(Memo { memos: self, key, head, kept })
+        Some(memo)
     }
 }
 
 impl Memo<'_> {
+    /// Whether the subject seems never to have been worked out, so that nothing should be kept for it.
+    pub fn is_new(&self) -> bool {
+        self.head.is_empty()
+    }
+
+    /// The next reader will not find the subject new.
+    pub fn note_worked_out(&self) {
+        self.slot.store(self.mark, Relaxed);
+    }
+
     /// What was kept for this subject and this subtree.
     pub fn get(&self, subtree: Node) -> Option<&[u8]> {
         self.kept.as_ref()?.strip_prefix(&self.head[..])?.strip_prefix(subtree.seal())
     }
 
-    /// Keeps `parts`, one after the other.
+    /// Keeps `parts`, one after the other. The subject must not be new.
     pub fn keep(&self, subtree: Node, parts: [&[u8]; 2]) {
+        assert!(!self.is_new(), "a memo must name its subject");
         let bytes = [&self.head, subtree.seal(), parts[0], parts[1]].concat();
         self.memos.kept.insert(self.key, bytes.into());
     }

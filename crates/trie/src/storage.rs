@@ -15,6 +15,7 @@ use crate::{
     journal::Recovered,
     lock,
     memos::{Memo, Memos},
+    newcomers::Newcomers,
     read_budget,
     segment::{Contents, Image, ImageBytes, Loaded, LoadedImage, Segment, Tail},
     unsaved::Unsaved,
@@ -29,7 +30,7 @@ use std::{
 };
 use troth_model::{Hash, Malformed, TrieId, seal, wire};
 
-/// The share of the cache for parts that were asked for twice. A part keeps its standing when a block changes it. The rest
+/// The share of the cache for parts that were asked for twice, by different [readers](crate::newcomers). A part keeps its standing when a block changes it. The rest
 /// must hold what a query or a block has read until it has used it.
 const PROVEN_SHARE: f64 = 0.85;
 const USUAL_PART_BYTES: u64 = 8 << 10;
@@ -47,6 +48,7 @@ pub struct Storage {
     pub(crate) recovered: Mutex<Option<Recovered>>,
     cache: Cache<(TrieId, Part, Hash), Cached, ByMemory>,
     memos: Memos,
+    newcomers: Newcomers,
     generation: Mutex<Generation>,
 }
 
@@ -64,7 +66,7 @@ pub struct MemoryBudget {
     pub lent_bytes: u64,
 }
 
-/// The look-ups are counted since the store was opened.
+/// The look-ups are counted since the store was opened, except those for a segment that has only just been read.
 #[derive(Clone, Copy, Debug)]
 pub struct CacheStats {
     pub bytes: u64,
@@ -167,6 +169,7 @@ impl Storage {
             recovered: None.into(),
             cache,
             memos: Memos::new(memos_bytes),
+            newcomers: Newcomers::default(),
             generation: Mutex::default(),
         })
     }
@@ -187,7 +190,7 @@ impl Storage {
         self.unsaved.held_bytes() + bytes <= self.budget.unsaved_bytes()
     }
 
-    /// The place for what a reader works out about `subject`. It is `None` unless the subject has been seen lately.
+    /// The place for what a reader works out about `subject`. It is `None` if there is no room for memos.
     pub fn memo(&self, trie: TrieId, subject: &[u8]) -> Option<Memo<'_>> {
         self.memos.place(trie, subject)
     }
@@ -442,8 +445,11 @@ impl Access<'_> {
         expand: impl FnOnce() -> Result<NewPart, StoreError>,
     ) -> Result<Arc<Expanded>, StoreError> {
         read_budget::enter_page()?;
-        let key = (self.shape.id, part, place_of(segment));
-        if let Some(Cached::Part { part, .. }) = self.storage.cache.get(&key) {
+        let Storage { cache, newcomers, .. } = self.storage;
+        let key @ (.., place) = (self.shape.id, part, place_of(segment));
+        let found = if newcomers.has(place) { cache.peek(&key) } else { cache.get(&key) };
+        let is_new = found.is_none();
+        if let Some(Cached::Part { part, .. }) = found {
             part.prefetch();
             if part.root().seal() == seal {
                 return Ok(part);
@@ -454,7 +460,10 @@ impl Access<'_> {
         if expanded.root().seal() != seal {
             return Err(self.damaged());
         }
-        self.storage.cache.insert(key, Cached::part(expanded.clone(), pages));
+        cache.insert(key, Cached::part(expanded.clone(), pages));
+        if is_new {
+            newcomers.add(place);
+        }
         Ok(expanded)
     }
 

@@ -18,7 +18,7 @@ use troth_model::{
     proof::{PieceHead, ProofWriter},
     wire,
 };
-use troth_trie::StoreError;
+use troth_trie::{Memo, StoreError};
 
 /// What the last attempt at a piece may open. It must not fail, and it needs no limit of its own: its search stops at half
 /// of the usual limit, and beyond that it opens only the paths to the page's ends.
@@ -103,7 +103,8 @@ impl<'a> Piece<'a> {
     fn prove_whole(&mut self, plan: &Plan, budget: Budget, out: &mut Vec<u8>) -> Result<Gathered, Stop> {
         let tries = self.tries(&plan.parts, self.opened_bytes_max());
         let may_reuse = !self.gathers && plan.split.is_none();
-        let subproof = if may_reuse { Subproof::of(self.state, &tries, &self.requirement, budget)? } else { None };
+        let memo = may_reuse.then(|| Subproof::memo(self.state, &tries, &self.requirement, budget)).flatten();
+        let subproof = memo.as_ref().map_or(Ok(None), |memo| Subproof::of(memo, &tries[0], &self.requirement))?;
         if let Some(subproof @ Subproof { top, path, .. }) = &subproof
             && let Some((last, steps)) = subproof.kept()
         {
@@ -114,6 +115,7 @@ impl<'a> Piece<'a> {
         let reuse = subproof.as_ref().map(|subproof| Reuse::Record { top: subproof.top, recording: &mut recording });
         let rows = self.write(plan, &tries, &survey, reuse, budget, out)?;
         subproof.iter().for_each(|subproof| subproof.keep(&self.requirement.last, &recording));
+        memo.iter().for_each(Memo::note_worked_out);
         Ok(rows)
     }
 

@@ -35,7 +35,7 @@ const PATH_BRANCHES_MAX: usize = 128;
 
 /// The least subtree above the segments that holds all the rows of a scan that has been seen before.
 pub struct Subproof<'t> {
-    memo: Memo<'t>,
+    memo: &'t Memo<'t>,
     pub top: Node<'t>,
     /// The nodes from the root down to it, and their siblings.
     pub path: Survey<'t>,
@@ -62,30 +62,29 @@ pub struct Recording {
 }
 
 impl<'t> Subproof<'t> {
-    /// `None` if the scan is new or has no limit, or if its proof depends on more than the scan and the one trie.
-    pub fn of(
-        state: &'t State,
-        tries: &'t [Trie<'t>],
-        requirement: &Requirement,
-        budget: Budget,
-    ) -> Result<Option<Self>, Stop> {
-        let [trie @ Trie { top: Some(root), .. }] = tries else { return Ok(None) };
-        let Requirement { scan, end: None, last: None, .. } = requirement else { return Ok(None) };
+    /// `None` if the scan has no limit, or if its proof depends on more than the scan and the one trie.
+    pub fn memo(state: &'t State, tries: &[Trie], requirement: &Requirement, budget: Budget) -> Option<Memo<'t>> {
+        let [trie] = tries else { return None };
+        let Requirement { scan, end: None, last: None, .. } = requirement else { return None };
         // Without a limit there is no search to save, and writing the nodes again takes about as long as finding them.
         let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
         if !is_limited || scan.size() > SCAN_SIZE_MAX || *requirement.conditions()[1] != Condition::TRUE {
-            return Ok(None);
+            return None;
         }
         // The catalogue says how rows are read, and a search that fits one budget may not fit another.
         let subject = wire::encode(&(state.catalogue().hash(), budget.nodes as u64, budget.bytes as u64, scan));
-        let Some(memo) = state.0.storage.memo(trie.walk.shape().id, &subject) else { return Ok(None) };
+        state.0.storage.memo(trie.walk.shape().id, &subject)
+    }
 
+    /// `None` if the scan is new, or the trie is empty.
+    pub fn of(memo: &'t Memo<'t>, trie: &'t Trie<'t>, requirement: &Requirement) -> Result<Option<Self>, Stop> {
+        let Some(root) = trie.top.filter(|_| !memo.is_new()) else { return Ok(None) };
         let mut judge = Judge::default();
         let mut reach = |node, above| -> Result<_, Malformed> {
             let (scope, need) = judge.judge(trie, requirement, node, above)?;
             Ok((Reached { node, scope, rows: 0, trie: 0, last_lead: i64::MAX, finding: Finding::Nothing }, need))
         };
-        let (mut top, mut need) = reach(*root, Scope::UNKNOWN)?;
+        let (mut top, mut need) = reach(root, Scope::UNKNOWN)?;
         let (mut path, mut place) = (Vec::with_capacity(80), 0);
         path.push(top);
         while need == Need::Open

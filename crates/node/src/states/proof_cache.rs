@@ -1,7 +1,7 @@
 //! The proofs of popular queries and lineages under one header, which clients that ask the same can share.
 //!
 //! Most queries are never asked again, and keeping their proofs would cost more than the rest save. So a proof is kept
-//! only if its query has been seen before, under this header or an earlier one.
+//! only if its query has been proven before, under this header or an earlier one. A try that stopped for the disk does not count.
 
 use borsh::BorshSerialize;
 use foldhash::HashMap;
@@ -75,8 +75,9 @@ impl ProofCache {
         }
         let subject = wire::encode(&subject);
         let hash = self.seen.hasher.hash_one(&subject);
-        if !self.seen.mark(hash) {
-            return prove(out);
+        let (mark, place) = ((hash >> 32) as u32, &self.seen.marks[hash as usize % QUERIES_SEEN]);
+        if place.load(Relaxed) != mark {
+            return prove(out).inspect(|()| place.store(mark, Relaxed));
         }
         // No serving thread sleeps on a lock: it proves the query itself, or does not keep its proofs.
         let Shard(shard) = &self.shards[hash as usize % SHARDS];
@@ -98,14 +99,6 @@ impl ProofCache {
             }
         }
         Ok(())
-    }
-}
-
-impl Seen {
-    /// Returns whether it seems to have been marked before.
-    fn mark(&self, hash: u64) -> bool {
-        let (mark, place) = ((hash >> 32) as u32, &self.marks[hash as usize % QUERIES_SEEN]);
-        place.load(Relaxed) == mark || place.swap(mark, Relaxed) == mark
     }
 }
 
@@ -141,6 +134,13 @@ mod tests {
         };
         assert_eq!([1, 2, 3].map(|byte| lineage(7, byte)), [1, 2, 2]);
         assert_eq!([lineage(8, 4), ask(&shared, 7, 5)], [4, 5]);
+    }
+
+    #[test]
+    fn a_query_that_starts_again_is_not_thereby_popular() {
+        let shared = ProofCache::new(1 << 20);
+        shared.write(Subject::Query(&Header::query(Height(7))), &mut Vec::new(), |_| Err(())).unwrap_err();
+        assert_eq!([1, 2, 3].map(|byte| ask(&shared, 7, byte)), [1, 2, 2]);
     }
 
     #[test]

@@ -97,6 +97,31 @@ fn the_pages_that_readers_open_count_against_the_cache() {
 }
 
 #[test]
+fn segments_that_are_each_asked_for_twice_in_a_row_do_not_push_out_an_older_one() {
+    let mut world = World::new(MemoryBudget::of_cache(600_000));
+    world.block(Vec::from_iter((0..200 * 256).map(|id| world.insert(id, 1))));
+    world.save().unwrap();
+    let reads = |id| {
+        let key = world.insert(id, 1).0;
+        count_reads(|| assert!(world.state.roots[0].find(&world.shapes[0], &world.storage, &key).unwrap().is_some()))
+    };
+    for segment in 0..200 {
+        assert_eq!(reads(256 * segment), 1);
+        reads(256 * segment);
+    }
+    assert_eq!(reads(0), 0);
+}
+
+#[test]
+fn a_subject_is_new_until_a_reader_has_worked_it_out() {
+    let world = World::new(MemoryBudget::of_cache(1 << 20));
+    let memo = || world.storage.memo(world.shapes[0].id, b"subject").unwrap();
+    assert!(memo().is_new() && memo().is_new());
+    memo().note_worked_out();
+    assert!(!memo().is_new());
+}
+
+#[test]
 fn tails_stay_within_the_memory_budget_and_a_start_must_have_room_for_the_last_save() {
     let budget = MemoryBudget { cache_bytes: 0, server_bytes: 300_000, lent_bytes: 0 };
     let mut unlimited = World::new(MemoryBudget::of_cache(0));
