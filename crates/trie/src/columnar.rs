@@ -351,6 +351,11 @@ impl Columnar {
 }
 
 impl Decoded {
+    /// The bytes of all the rows, where each ends, and its fork.
+    pub fn parts(&self) -> (&[u8], &[u32], &[u16]) {
+        (&self.bytes, &self.ends, &self.forks)
+    }
+
     pub fn items(&self) -> Items<'_> {
         let (mut items, mut start) = (Items::with_capacity(self.ends.len()), 0);
         for (&end, &fork) in self.ends.iter().zip(&self.forks) {

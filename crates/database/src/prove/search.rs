@@ -13,8 +13,9 @@ use troth_model::{
     wire::Reader,
 };
 
-/// It is quicker to read this many rows than to find a way among their summaries.
-const FEW_ROWS: u64 = 16;
+/// It is quicker to read this many rows than to find a way among their summaries. A page of a segment has no more,
+/// so the search seldom makes one be hashed.
+const FEW_ROWS: u64 = 24;
 
 /// The last row that the scan's limit lets in, unless it lets in all; and what was learnt on the way.
 pub fn last_within_limit<'t>(

@@ -394,8 +394,11 @@ impl IntegerCode {
             PREVIOUS => Predictor::Previous { least: reader.signed()?, width: width(reader)? },
             LINE => Predictor::Line { field: super::at_most(reader, earlier_fields - 1)?, slope: reader.signed()? },
             _ => {
-                let values = (0..super::at_most(reader, ROWS_MAX)?).map(|_| reader.signed());
-                Predictor::Dictionary(values.collect::<Result<_, _>>()?)
+                let mut values = vec![0; super::at_most(reader, ROWS_MAX)?];
+                for value in &mut values {
+                    *value = wire::from_zigzag(crate::varint::read(reader)?);
+                }
+                Predictor::Dictionary(values.into())
             }
         };
         Ok(Self { predictor, centre, is_signed: flags & 4 != 0, selector_bits, widths })

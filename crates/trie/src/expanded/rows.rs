@@ -3,7 +3,7 @@
 use super::{Kind, NodeRef};
 use crate::{
     bits,
-    columnar::Columnar,
+    columnar::{Columnar, Decoded, Group},
     prefetch,
     run::{self, Item},
 };
@@ -16,6 +16,8 @@ use std::{
     },
 };
 use troth_model::{Malformed, proof::ProofWriter};
+
+const PADDING: [u8; ProofWriter::PADDED_ROW_BYTES] = [0; _];
 
 pub enum Rows {
     Listed(RowList),
@@ -60,18 +62,17 @@ pub struct RowSpan<'a> {
 
 impl Rows {
     pub fn packed(image: Arc<Columnar>) -> Self {
-        let mut branches = vec![0; image.pages().len()];
-        count_branches(
-            &Vec::from_iter(image.pages().iter().map(|page| page.fork)),
-            |&fork| fork,
-            |page| branches[page] += 1,
-        );
-        let (mut pages, mut page_of_row) = (Vec::with_capacity(branches.len()), Vec::new());
-        for (number, (page, branches)) in (0..).zip(image.pages().iter().zip(branches)) {
-            pages.push(Page { rows: page.rows.start as u16..page.rows.end as u16, branches, list: OnceLock::new() });
-            page_of_row.resize(page.rows.end, number);
-        }
-        let (pages, page_of_row) = (pages.into(), page_of_row.into());
+        let groups = image.pages();
+        let closed = |Group { rows, .. }: &Group| Page {
+            rows: rows.start as u16..rows.end as u16,
+            branches: 0,
+            list: OnceLock::new(),
+        };
+        let mut pages = Box::from_iter(groups.iter().map(closed));
+        count_branches(groups, |page| page.fork, |page| pages[page].branches += 1);
+        let mut page_of_row = Vec::with_capacity(groups.last().map_or(0, |last| last.rows.end));
+        (0..).zip(groups).for_each(|(number, page)| page_of_row.resize(page.rows.end, number));
+        let page_of_row = page_of_row.into();
         Self::Packed(Box::new(PackedRows { image, pages, page_of_row, decoded_bytes: 0.into() }))
     }
 
@@ -150,7 +151,7 @@ impl PackedRows {
         if let Some(list) = page.list.get() {
             return Ok((list, 0));
         }
-        let mut list = RowList::new(&self.image.decode(slice::from_ref(&self.image.pages()[number]))?.items());
+        let mut list = RowList::of_decoded(&self.image.decode(slice::from_ref(&self.image.pages()[number]))?);
         list.rows[0].branches += page.branches;
         let mut added_bytes = 0;
         let list = page.list.get_or_init(|| {
@@ -164,7 +165,6 @@ impl PackedRows {
 
 impl RowList {
     pub fn new(items: &[Item]) -> Self {
-        const PADDING: [u8; ProofWriter::PADDED_ROW_BYTES] = [0; _];
         let mut bytes = Vec::with_capacity(items.iter().map(|item| item.row.len()).sum::<usize>() + PADDING.len());
         let mut rows = Vec::with_capacity(items.len() + 1);
         for item in items {
@@ -175,6 +175,17 @@ impl RowList {
         bytes.extend_from_slice(&PADDING);
         count_branches(items, |item| item.fork, |row| rows[row].branches += 1);
         Self { rows: rows.into(), bytes: bytes.into() }
+    }
+
+    /// The same for rows that lie side by side already.
+    pub fn of_decoded(decoded: &Decoded) -> Self {
+        let (bytes, ends, forks) = decoded.parts();
+        let mut rows = Vec::with_capacity(ends.len() + 1);
+        rows.push(Row { start: 0, fork: 0, branches: 0 });
+        rows.extend(ends.iter().map(|&start| Row { start, fork: 0, branches: 0 }));
+        rows.iter_mut().zip(forks).for_each(|(row, &fork)| row.fork = fork);
+        count_branches(forks, |&fork| fork, |row| rows[row].branches += 1);
+        Self { rows: rows.into(), bytes: [bytes, &PADDING].concat().into() }
     }
 
     fn memory_bytes(&self) -> usize {
