@@ -1,7 +1,10 @@
 //! Proving a scan's totals from a materialized view, where that takes fewer bytes than any index.
 
 use super::{Gathered, Piece};
-use crate::prove::{Budget, plan::Plan, trie::unless_over_budget};
+use crate::{
+    choose,
+    prove::{Budget, plan::Plan, trie::unless_over_budget},
+};
 use troth_model::{Condition, MaterializedView, Requirement, Table};
 use troth_trie::StoreError;
 
@@ -23,7 +26,7 @@ struct Candidate<'a> {
 type Proof = (Vec<u8>, Gathered);
 
 impl Piece<'_> {
-    /// Writes the whole piece from one of the views of `table`. It writes nothing if none fits, or if an index is better.
+    /// Writes the whole piece if one of the views of `table` can stand for it. If an index is better, it may write nothing.
     pub(super) fn prove_by_view(
         &self,
         table: &Table,
@@ -31,8 +34,14 @@ impl Piece<'_> {
         out: &mut Vec<u8>,
     ) -> Result<Option<Gathered>, StoreError> {
         let Self { state, requirement, .. } = self;
-        let candidates = self.candidates(table)?;
-        if candidates.is_empty() || Plan::is_within(state, requirement, SMALL_PROOF_BYTES.min(budget.bytes))? {
+        let (candidates, small) = (self.candidates(table)?, SMALL_PROOF_BYTES.min(budget.bytes));
+        if candidates.is_empty() {
+            return Ok(None);
+        }
+        if let Some(rows) = self.prove_by_plain_index(Budget { bytes: small, ..budget }, out)? {
+            return Ok(Some(rows));
+        }
+        if Plan::is_within(state, requirement, small)? {
             return Ok(None);
         }
         for (views, bytes_max) in ROUNDS {
@@ -50,6 +59,16 @@ impl Piece<'_> {
             return Ok(Some(rows));
         }
         Ok(None)
+    }
+
+    /// Writes the whole piece if an index was plainly made for it and the proof fits. That is quicker than pricing it.
+    fn prove_by_plain_index(&self, budget: Budget, out: &mut Vec<u8>) -> Result<Option<Gathered>, StoreError> {
+        let is_whole = self.requirement.scan.after.is_empty();
+        let Some(index) = choose::plain_index_to_prove(self.state, &self.requirement).filter(|_| is_whole) else {
+            return Ok(None);
+        };
+        let mut piece = Piece { requirement: self.requirement.clone(), ..*self };
+        unless_over_budget(piece.prove_whole(&Plan::whole(index), budget, out))
     }
 
     /// The views that fit, with the most promising first: those that can leave groups out, and then the smallest.
