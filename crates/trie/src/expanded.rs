@@ -12,10 +12,7 @@ pub use nodes::{Kind, NodeRef, Nodes};
 
 use crate::{Shape, columnar::Columnar, prefetch, run::Item};
 use rows::{RowList, RowSpan, Rows};
-use std::sync::{
-    Arc, OnceLock, Weak,
-    atomic::{AtomicU8, Ordering::Relaxed},
-};
+use std::sync::{Arc, OnceLock, Weak};
 use troth_model::Malformed;
 
 pub struct Expanded {
@@ -25,29 +22,8 @@ pub struct Expanded {
     pages: Option<Weak<OpenedPages>>,
 }
 
-/// One for each closed page of a base.
-pub type OpenedPages = [OpenedPage];
-
-/// The nodes of a page, once readers have opened it often enough.
-#[derive(Default)]
-pub struct OpenedPage {
-    nodes: OnceLock<Nodes>,
-    openings: AtomicU8,
-}
-
-const OPENINGS_TO_KEEP: u8 = 5;
-
-impl OpenedPage {
-    #[inline]
-    pub fn nodes(&self) -> Option<&Nodes> {
-        self.nodes.get()
-    }
-
-    /// Returns whether this call has kept them.
-    pub fn offer(&self, nodes: &Nodes) -> bool {
-        self.openings.fetch_add(1, Relaxed) >= OPENINGS_TO_KEEP - 1 && self.nodes.set(nodes.clone()).is_ok()
-    }
-}
+/// The nodes of each closed page of a base, once some reader has opened it.
+pub type OpenedPages = [OnceLock<Nodes>];
 
 /// A row that can be read and copied in pieces of a fixed length, which takes no branch.
 #[derive(Clone, Copy)]
@@ -82,7 +58,7 @@ impl Expanded {
     }
 
     fn with_closed_pages((nodes, closed): (Nodes, usize), rows: Rows) -> (Self, Arc<OpenedPages>) {
-        let pages = Arc::from_iter((0..closed).map(|_| OpenedPage::default()));
+        let pages = Arc::from_iter((0..closed).map(|_| OnceLock::new()));
         (Self { nodes, rows, pages: Some(Arc::downgrade(&pages)) }, pages)
     }
 
@@ -117,7 +93,7 @@ impl Expanded {
         self.nodes.prefetch();
         self.rows.prefetch();
         if let Some(pages) = self.pages.as_ref().map(Weak::as_ptr) {
-            prefetch::range(pages.cast(), pages.len() * size_of::<OpenedPage>());
+            prefetch::range(pages.cast(), pages.len() * size_of::<OnceLock<Nodes>>());
         }
     }
 

@@ -9,7 +9,7 @@
 use crate::{
     Shape, Store, StoreError,
     comb::{Comb, Links},
-    expanded::{Expanded, NodeRef, Nodes, OpenedPage, OpenedPages},
+    expanded::{Expanded, NodeRef, Nodes, OpenedPages},
     file::{Extent, File, Location, Pointer},
     interior::{OpenPage, Tree},
     journal::Recovered,
@@ -115,7 +115,7 @@ type NewPart = (Expanded, Option<Arc<OpenedPages>>);
 impl Cached {
     fn part(part: Arc<Expanded>, pages: Option<Arc<OpenedPages>>) -> Self {
         let all = pages.as_deref().unwrap_or_default();
-        let opened_bytes: usize = all.iter().filter_map(OpenedPage::nodes).map(Nodes::memory_bytes).sum();
+        let opened_bytes: usize = all.iter().filter_map(|page| page.get()).map(Nodes::memory_bytes).sum();
         Self::Part { memory_bytes: part.memory_bytes() + size_of_val(all) + opened_bytes, part, _pages: pages }
     }
 }
@@ -299,7 +299,7 @@ impl Access<'_> {
     pub fn open_page(self, segment: &Segment, base: &Arc<Expanded>, page: NodeRef) -> Result<Nodes, StoreError> {
         read_budget::enter_page()?;
         let pages = base.opened_pages();
-        if let Some(nodes) = pages.as_ref().and_then(|pages| pages[page.page_number()].nodes()) {
+        if let Some(nodes) = pages.as_ref().and_then(|pages| pages[page.page_number()].get()) {
             nodes.prefetch();
             return Ok(nodes.clone());
         }
@@ -307,7 +307,7 @@ impl Access<'_> {
         if nodes.root().seal() != page.seal() {
             return Err(self.damaged());
         }
-        if pages.is_some_and(|pages| pages[page.page_number()].offer(&nodes)) {
+        if pages.is_some_and(|pages| pages[page.page_number()].set(nodes.clone()).is_ok()) {
             self.weigh_again(segment, base);
         }
         Ok(nodes)
