@@ -86,4 +86,4 @@ These held: newlines and overriding marks in names, links that hold a write, ano
 four billion iterations in a key file, the idle lock, and paths that lead out of the console's folder. Staff names, titles and cells can still hold look-alikes.
 
 `charity_days` is slow because one of its keys is the comparison `amount < 0`. `place_of` in `pushdown/wanted.rs` knows only columns and periods, so the `LIMIT` stays with the client and every group is proven.
-On 8,000 groups the first 100 took 116.6 KiB with such a key, and 2.7 KiB without. The cure must sort a band as its comparison sorts, and changes what the verifier accepts, so it is left as VL1.
+On 8,000 groups the first 100 took 116.6 KiB with such a key, and 2.7 KiB without. The cure must sort a band as its comparison sorts, and changes what the verifier accepts, so it was left as VL1, which has since been fixed.

@@ -2,9 +2,9 @@
 //!
 //! The plan itself stays as it is. It filters, sorts and cuts whatever groups come, and so gives the same rows from any proof.
 
-use troth_model::{Bucket, ColumnId, Comparison, Grouping, Order, Rows, Scan, Sort, Table, Totals, Wanted};
+use troth_model::{Bucket, ColumnId, Comparison, Condition, Grouping, Order, Rows, Scan, Sort, Table, Totals, Wanted};
 
-use super::{Lowering, lower::mirrored, totals::period_bucket};
+use super::{Lowering, filters, lower::mirrored, totals::period_bucket};
 use crate::{Aggregate, Aggregation, Formula, Function, Plan};
 
 /// The most comparisons, and the most sort keys, that are sent.
@@ -41,10 +41,11 @@ fn wanted_by(plan: &Plan) -> Option<Wanted> {
     let aggregation = plan.aggregation.as_ref().filter(|_| plan.filter == Formula::TRUE)?;
     let totals = plan.sources[0].scan.only_totals().filter(|totals| totals.size() <= Table::COLUMNS_MAX)?;
     let lowering = Lowering(plan.sources[0].slots.clone());
-    let keys = aggregation.keys.iter().map(|key| place_of(key, totals, &lowering)).collect::<Option<Vec<_>>>()?;
+    let keys = aggregation.keys.iter().map(|key| Key::new(key, totals, &lowering)).collect::<Option<Vec<_>>>()?;
     let groups = Groups { aggregation, totals, lowering, keys };
     // Each group of the plan is one of the scan's, unless the scan has further groupings.
-    match Vec::from_iter((0..totals.group_by.len()).filter(|place| !groups.keys.contains(place)))[..] {
+    let is_further = |place: &usize| groups.keys.iter().all(|key| key.column.index() != *place);
+    match Vec::from_iter((0..totals.group_by.len()).filter(is_further))[..] {
         [] if !groups.keys.is_empty() => groups.selection(plan),
         [further] => groups.only_counts(&totals.group_by[further]).then_some(Wanted::Distinct(further as u8)),
         _ => None,
@@ -72,13 +73,38 @@ fn place_of(key: &Formula, totals: &Totals, lowering: &Lowering) -> Option<usize
     totals.group_by.iter().position(|by| *by == grouping)
 }
 
+/// A key of the plan that has one value for each key of a grouping.
+#[derive(Clone, Copy)]
+struct Key {
+    /// The place of that grouping, as [`Wanted::Some`] numbers it.
+    column: ColumnId,
+    /// Whether it falls as the grouping's keys rise, as `amount < 0` does from true to false.
+    is_reversed: bool,
+}
+
+impl Key {
+    fn new(key: &Formula, totals: &Totals, lowering: &Lowering) -> Option<Self> {
+        if let Some(place) = place_of(key, totals, lowering) {
+            return Some(Self { column: ColumnId(place as u8), is_reversed: false });
+        }
+        let (column, bucket) = filters::bands_of(key, lowering)?;
+        let is_reversed = match lowering.condition(key)? {
+            Condition::Compare(_, Comparison::Less | Comparison::LessOrEqual, _) => true,
+            Condition::Compare(_, Comparison::Greater | Comparison::GreaterOrEqual, _) => false,
+            // An equality is false in two bands, so one of its groups is two of the scan's.
+            _ => return None,
+        };
+        let place = totals.group_by.iter().position(|by| by.column == column && by.bucket == bucket)?;
+        Some(Self { column: ColumnId(place as u8), is_reversed })
+    }
+}
+
 /// The groups of a plan, and the totals that they are made of.
 struct Groups<'a> {
     aggregation: &'a Aggregation,
     totals: &'a Totals,
     lowering: Lowering,
-    /// For each of the plan's keys, the place of its grouping.
-    keys: Vec<usize>,
+    keys: Vec<Key>,
 }
 
 impl Groups<'_> {
@@ -114,13 +140,13 @@ impl Groups<'_> {
         let mut sorts = Vec::new();
         for key in &plan.order {
             let Formula::Slot(slot) = key.by else { return None };
-            let column = match slot.checked_sub(self.aggregation.aggregates.len()) {
-                Some(key) => ColumnId(*self.keys.get(key)? as u8),
-                None => self.figure(slot)?.0,
+            let (column, is_reversed) = match slot.checked_sub(self.aggregation.aggregates.len()) {
+                Some(key) => self.keys.get(key).map(|key| (key.column, key.is_reversed))?,
+                None => (self.figure(slot)?.0, false),
             };
-            sorts.push(Sort { column, descending: key.descending, nulls_first: key.nulls_first });
+            sorts.push(Sort { column, descending: key.descending != is_reversed, nulls_first: key.nulls_first });
         }
-        sorts.extend(self.keys.iter().map(|&place| Sort::ascending(ColumnId(place as u8))));
+        sorts.extend(self.keys.iter().map(|key| Sort { descending: key.is_reversed, ..Sort::ascending(key.column) }));
         (sorts.len() <= PARTS_MAX).then_some(Order(sorts))
     }
 

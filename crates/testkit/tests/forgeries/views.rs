@@ -220,6 +220,13 @@ fn query_that_may_be_narrowed(random: &mut StdRng) -> String {
         "fund, day(at)|kind = 'gift' AND at <= '2026-02-28 23:59:59'",
         "day(seen), kind|true",
         "region|fund = 1 AND region > 0",
+        "amount < 0, fund|kind = 'gift'",
+        "amount >= 0, fund|kind = 'gift'",
+        "0 > amount, kind, fund|true",
+        "kind, amount <= -1|fund = 2",
+        "fund, amount > -0.5|kind = 'payment'",
+        "amount <> 0, fund|kind = 'gift'",
+        "fund < 2, party|fund = 1",
     ]);
     let (keys, condition) = shape.split_once('|').unwrap();
     let figures = ["count(*)", "sum(amount)", "sum(amount)", "sum(fee)", "count(fee)"];
@@ -316,14 +323,20 @@ fn a_view_serves_only_the_queries_that_it_can_stand_for() {
 }
 
 #[test]
-#[should_panic(expected = "VL1:")]
 fn a_limit_shortens_the_proof_of_a_view_that_groups_by_a_comparison() {
-    let is_narrowed = |view: &str| {
-        let query = query_of(&format!("SELECT * FROM {view} LIMIT 3"));
-        matches!(query.scans[0].totals.as_ref().unwrap().wanted, Wanted::Some { .. })
-    };
-    assert!(is_narrowed("days"));
-    assert!(is_narrowed("signs"), "VL1: every group is asked for");
+    for order in ["", "ORDER BY 2", "ORDER BY 2 DESC", "ORDER BY kind, 2 DESC, fund DESC", "ORDER BY count(fee)"] {
+        let by = |key: &str| {
+            views_that_serve(&format!("SELECT fund, {key}, kind, sum(amount) FROM t GROUP BY 1, 2, 3 {order} LIMIT 3"))
+        };
+        for key in ["amount < 0", "amount <= -1", "amount >= 0", "-1 < amount"] {
+            assert_eq!(by(key), "signs*", "{key} {order}");
+        }
+        // Each group of these is several of the view's.
+        assert_eq!(by("fund = 1"), "days signs", "{order}");
+        assert_eq!(by("fund < 2 OR amount < 0"), "signs", "{order}");
+    }
+    let wanted = &query_of("SELECT * FROM signs LIMIT 3").scans[0].totals.clone().unwrap().wanted;
+    assert!(matches!(wanted, Wanted::Some { .. }), "{wanted:?}");
 }
 
 #[test]
