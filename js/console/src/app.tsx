@@ -1,11 +1,11 @@
 import type { ComponentChildren } from "preact";
 import { useErrorBoundary } from "preact/hooks";
+import { Glyph, Icon, type Route, route, trouble, useCell } from "./from-app";
 import { keyring } from "./keys/keyring";
 import { StandingContext, useVerifiedStanding } from "./keys/standing";
 import { client } from "./network";
 import { Alerts } from "./parts/alerts";
 import { Page } from "./parts/page";
-import { Glyph, Icon, type Route, route, trouble, useCell } from "./shared";
 import { MyKey } from "./views/my-key";
 import { NetworkView } from "./views/network";
 import { ProposalView } from "./views/proposal";

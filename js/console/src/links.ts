@@ -1,4 +1,4 @@
-import { href } from "./shared";
+import { href } from "./from-app";
 
 const link = (path: string, parameters: Record<string, string>) =>
   href({ path, query: new URLSearchParams() }, parameters);

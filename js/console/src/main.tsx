@@ -1,7 +1,7 @@
 import { render } from "preact";
 import { App } from "./app";
+import { allowOwnWorkers, trouble } from "./from-app";
 import { start } from "./network";
-import { allowOwnWorkers, trouble } from "./shared";
 import { findUnsettled } from "./writing";
 
 const root = document.getElementById("app") as HTMLElement;

@@ -1,7 +1,7 @@
 // The network of the `network.json` beside the page. Whoever could replace that file could replace the verifier too.
 
 import { connect, type Failure, type Phone, TrothError } from "troth";
-import { Cell } from "./shared";
+import { Cell } from "./from-app";
 
 /** A laptop can bear more proof than a phone, and auditors' questions need it. */
 const PROOF_BYTES_MAX = 64 << 20;

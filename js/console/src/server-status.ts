@@ -1,6 +1,6 @@
 // What each server says of itself. Nothing proves it.
 
-import { count } from "./shared";
+import { count } from "./from-app";
 
 const WAIT_MS = 3000;
 const TEXT_LENGTH_MAX = 64 << 10;

@@ -1,7 +1,7 @@
 // Names and values of any schema, as text.
 
 import { type Column, sql, type Value } from "troth";
-import { csvCell, iso } from "./shared";
+import { csvCell, iso } from "./from-app";
 
 export const hex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 export const quoted = (name: string) => `"${name.replaceAll('"', '""')}"`;

@@ -2,8 +2,8 @@
 
 import { useLayoutEffect, useState } from "preact/hooks";
 import { type Answer, type AnyRow, type Sql, sql, type Warrant } from "troth";
+import { Cell, elapsedMs, useCell } from "./from-app";
 import { client, noteFailures } from "./network";
-import { Cell, elapsedMs, useCell } from "./shared";
 
 export interface Asker {
   signal: AbortSignal;

@@ -1,8 +1,8 @@
 // Sending a write. The client keeps it until its outcome is proven, so one that ends as unknown is never just dropped.
 
 import type { Key, Outcome, Signed, Sql } from "troth";
+import { Cell } from "./from-app";
 import { client, noteFailures } from "./network";
-import { Cell } from "./shared";
 import { askAgain } from "./verified";
 
 /** The writes that were sent from this browser, and whose outcome is not known. */

@@ -3,8 +3,8 @@
 import type { ComponentChildren } from "preact";
 import { useContext, useState } from "preact/hooks";
 import { importKey, type Key } from "troth";
+import { Field, trouble, useAction, useCell } from "../from-app";
 import { FileButton } from "../parts/file-button";
-import { Field, trouble, useAction, useCell } from "../shared";
 import { decrypt, isEncrypted, PASSPHRASE_LENGTH_MIN, readKeyFile } from "./file";
 import { keyring, use } from "./keyring";
 import { StandingContext } from "./standing";

@@ -4,7 +4,7 @@
 // is that file, and only if it is encrypted. An unlocked key is in this tab's memory, where no script can read it out.
 
 import type { Key } from "troth";
-import { Cell, elapsedMs } from "../shared";
+import { Cell, elapsedMs } from "../from-app";
 
 const PREFIX = "troth.console.key.";
 const CHOSEN = "troth.console.chosen";

@@ -4,8 +4,8 @@ import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { sql } from "troth";
 import { listProposals, type ProposalSummary } from "troth/governance";
+import { useCell } from "../from-app";
 import { client } from "../network";
-import { useCell } from "../shared";
 import { useVerified, type Verified } from "../verified";
 import { keyring } from "./keyring";
 

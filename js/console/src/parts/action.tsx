@@ -1,5 +1,5 @@
 import type { ComponentChildren } from "preact";
-import { useAction } from "../shared";
+import { useAction } from "../from-app";
 
 /** A button that does one thing at a time, and says why that failed. */
 export function Action(props: { class?: string; run(): unknown; children: ComponentChildren }) {

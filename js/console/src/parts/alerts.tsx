@@ -1,7 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import { count, download, Icon, trouble, useCell } from "../from-app";
 import { fork, lies } from "../network";
-import { count, download, Icon, trouble, useCell } from "../shared";
 import { settle, unsettled } from "../writing";
 import { Action } from "./action";
 

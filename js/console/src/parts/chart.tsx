@@ -1,7 +1,7 @@
 // One numeric column against another column: a line over time, and otherwise bars.
 
 import type { AnyRow, Column } from "troth";
-import { grouped, href, type Route } from "../shared";
+import { grouped, href, type Route } from "../from-app";
 import { isNumeric, textOf } from "../values";
 
 const BARS_MAX = 40;

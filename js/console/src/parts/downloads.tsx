@@ -2,8 +2,8 @@
 
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { Sql } from "troth";
+import { count, csvCell, csvLine, download, grouped, Icon, useAction } from "../from-app";
 import { client, noteFailures } from "../network";
-import { count, csvCell, csvLine, download, grouped, Icon, useAction } from "../shared";
 import { csvValue } from "../values";
 
 interface Saved {

@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef } from "preact/hooks";
-import { Icon } from "../shared";
+import { Icon } from "../from-app";
 
 interface Props {
   title: string;

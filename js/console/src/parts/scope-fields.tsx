@@ -2,7 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { type Sql, sql } from "troth";
-import { Field, type Fields } from "../shared";
+import { Field, type Fields } from "../from-app";
 import { identifier } from "../values";
 
 const WRITES = {

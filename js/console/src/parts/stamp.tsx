@@ -1,7 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { TrothError, type Warrant } from "troth";
-import { ago, count, elapsedMs, grouped, Icon, moment, trouble } from "../shared";
+import { ago, count, elapsedMs, grouped, Icon, moment, trouble } from "../from-app";
 import { askAgain, type Verified } from "../verified";
 
 const CURRENT_MS = 60_000;

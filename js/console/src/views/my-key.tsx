@@ -1,5 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { importKey } from "troth";
+import { download, Sheet, spaced, useAction, useCell } from "../from-app";
 import { encrypt, isEncrypted, newPlainKey, readKeyFile } from "../keys/file";
 import { NewPassphrase, OpenKeyFile, Unlock } from "../keys/forms";
 import { choose, forget, IDLE_MINUTES, keyring, lock } from "../keys/keyring";
@@ -8,7 +9,6 @@ import { Action } from "../parts/action";
 import { Notice } from "../parts/alerts";
 import { FileButton } from "../parts/file-button";
 import { Page } from "../parts/page";
-import { download, Sheet, spaced, useAction, useCell } from "../shared";
 
 const save = (name: string, file: string) =>
   download(name, new Blob([`${file}\n`], { type: "application/octet-stream" }));

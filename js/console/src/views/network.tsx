@@ -1,12 +1,12 @@
 import { useEffect, useState } from "preact/hooks";
 import { sql } from "troth";
+import { count, grouped, Icon, moment, spaced } from "../from-app";
 import { client } from "../network";
 import { Notice } from "../parts/alerts";
 import { Grid } from "../parts/grid";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
 import { type ServerStatus, statusOf } from "../server-status";
-import { count, grouped, Icon, moment, spaced } from "../shared";
 import { size } from "../values";
 import { type Asker, useVerified } from "../verified";
 

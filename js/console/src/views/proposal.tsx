@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import { type Key, sql } from "troth";
 import { type Proposal, readProposal } from "troth/governance";
+import { spaced } from "../from-app";
 import { Signing } from "../keys/forms";
 import { hasApproved, useStanding } from "../keys/standing";
 import { client } from "../network";
@@ -8,7 +9,6 @@ import { Action } from "../parts/action";
 import { Notice } from "../parts/alerts";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
-import { spaced } from "../shared";
 import { useVerified } from "../verified";
 import { write } from "../writing";
 import { StateTag } from "./proposals";

@@ -1,5 +1,6 @@
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { type AnyRow, type Column, sql, TrothError } from "troth";
+import { count, grouped, type Route } from "../from-app";
 import { queryLink } from "../links";
 import { client, noteFailures } from "../network";
 import { Notice } from "../parts/alerts";
@@ -8,7 +9,6 @@ import { Downloads } from "../parts/downloads";
 import { Grid, plainColumn } from "../parts/grid";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
-import { count, grouped, type Route } from "../shared";
 import { type Asker, askAgain, useVerified } from "../verified";
 
 const ROWS_MAX = 1000;

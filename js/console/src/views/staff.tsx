@@ -1,15 +1,5 @@
 import { useRef, useState } from "preact/hooks";
 import { type Key, type Sql, sql } from "troth";
-import { Signing } from "../keys/forms";
-import { keyring } from "../keys/keyring";
-import { type KeyRequest, parseRequest } from "../keys/request";
-import { useStanding } from "../keys/standing";
-import { client } from "../network";
-import { Action } from "../parts/action";
-import { FileButton } from "../parts/file-button";
-import { Page } from "../parts/page";
-import { ScopeFields, scopeIn } from "../parts/scope-fields";
-import { Stamp } from "../parts/stamp";
 import {
   Cell,
   Field,
@@ -23,7 +13,17 @@ import {
   spaced,
   useAction,
   useCell,
-} from "../shared";
+} from "../from-app";
+import { Signing } from "../keys/forms";
+import { keyring } from "../keys/keyring";
+import { type KeyRequest, parseRequest } from "../keys/request";
+import { useStanding } from "../keys/standing";
+import { client } from "../network";
+import { Action } from "../parts/action";
+import { FileButton } from "../parts/file-button";
+import { Page } from "../parts/page";
+import { ScopeFields, scopeIn } from "../parts/scope-fields";
+import { Stamp } from "../parts/stamp";
 import { hex, size } from "../values";
 import { type Asker, useVerified } from "../verified";
 import { write } from "../writing";

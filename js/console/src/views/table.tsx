@@ -1,12 +1,12 @@
 import { type AnyRow, sql } from "troth";
 import type { Table } from "troth/governance";
+import { count, grouped, href, iso, parseNumber, type Route } from "../from-app";
 import { queryLink, tableLink } from "../links";
 import { after, at, orderBy, PAGE_ROWS, placeOf } from "../paging";
 import { Downloads } from "../parts/downloads";
 import { Grid, type GridColumn, plainColumn } from "../parts/grid";
 import { Page, Segments } from "../parts/page";
 import { Stamp } from "../parts/stamp";
-import { count, grouped, href, iso, parseNumber, type Route } from "../shared";
 import { identifier, quoted } from "../values";
 import { type Asker, asOfHeight, useVerified } from "../verified";
 import { schemaOf } from "./tables";
