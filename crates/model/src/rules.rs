@@ -207,7 +207,7 @@ impl Rules {
         ..*Self::V2
     };
 
-    /// Not released yet, so it may still change.
+    /// Released with Troth 0.3.0. Never change what it does.
     #[rustfmt::skip]
     pub const V4: &Self = &Self {
         version: 4,
