@@ -106,15 +106,6 @@ pub fn read_columns<'a, 'b: 'a>(
     Ok(present)
 }
 
-/// The cells as they are written, in which NULL and a fill have traded places. [`encode`] gives the bytes back.
-pub fn decode_as_stored<'a>(table: &'a Table, bytes: &'a [u8]) -> Result<Cells<'a>, Malformed> {
-    let mut row = decode(table, bytes)?;
-    for (column, cell) in table.columns.iter().zip(&mut row).filter(|(column, _)| column.fill != Value::Null) {
-        *cell = swap_fill(column, *cell);
-    }
-    Ok(row)
-}
-
 pub fn decode<'a>(table: &'a Table, bytes: &'a [u8]) -> Result<Cells<'a>, Malformed> {
     let (mut reader, mut row) = (Reader(bytes), Cells::new());
     read(table, &mut reader, &mut row)?;
