@@ -82,7 +82,9 @@ fn an_old_file_shrinks_a_bounded_part_at_each_save_and_is_then_left_alone() {
             journal.save(&shapes, &roots, &note).unwrap();
             std::mem::take(&mut *store.written_bytes.lock().unwrap())
         }));
-        assert!(written[..2].iter().all(|bytes| (200_000..2_000_000).contains(bytes)), "{written:?}");
+        // The save that ends a sweep is short, and with paging that can be the second. The next sweep packs what it passed over.
+        assert!(written[0] >= 200_000 && written[1].max(written[2]) >= 200_000, "{written:?}");
+        assert!(written.iter().all(|bytes| *bytes < 2_000_000), "{written:?}");
         assert_eq!(written[15], 2 * 4096, "{written:?}");
         assert!(disk_bytes() < old_bytes / 2, "{} of {old_bytes}", disk_bytes());
 
