@@ -30,11 +30,11 @@ use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until},
 };
-use troth_model::{Attestation, Checked, Hash, Network, SecretKey};
+use troth_model::{Attestation, Checked, Hash, Network, SecretKey, url};
 
 use crate::{
     Error,
-    folder::{cannot, network_text, parse},
+    folder::{bad_file, cannot, network_text, parse},
 };
 use check::{Checker, Lease};
 use health::Health;
@@ -65,6 +65,10 @@ impl Publisher {
     /// `is_vouched`, its operator knows that the committee in the file has not retired, so its first check needs only a quorum.
     pub fn open(file: &Path, signing: Option<(SecretKey, SocketAddr)>, is_vouched: bool) -> Result<Self, Error> {
         let network = read(file)?;
+        // It would lose them when it first writes the file, and with them its way to those servers.
+        if network.servers.iter().any(|server| url::credentials(&server.url).is_some()) {
+            return Err(bad_file(file)("a publisher's file is made public, so its URLs must hold no credentials"));
+        }
         let (key, address) = signing.unzip();
         if let Some(key) = key.as_ref().map(SecretKey::public)
             && network.publishers.iter().all(|publisher| publisher.key != key)
@@ -91,7 +95,9 @@ impl Publisher {
         let hints = self.hints.clone();
         let routes = Router::new().route(Attestation::PUBLISHER_PATH, post(attest));
         let file = self.file.clone();
-        let serve_file = async move || fs::read(&file).map_err(|_| StatusCode::SERVICE_UNAVAILABLE);
+        // It is written out anew, which leaves out any credentials that an operator has put in since the last check.
+        let text = move || read(&file).map(|network| network_text(&network).into_bytes());
+        let serve_file = async move || text().or(Err(StatusCode::SERVICE_UNAVAILABLE));
         let routes = routes.route(troth_model::Publisher::FILE_PATH, get(serve_file));
         let routes = routes.layer(DefaultBodyLimit::max(size_of::<Hash>())).with_state(self.signer.clone());
         let serve = async {
@@ -220,4 +226,34 @@ fn replace(file: &Path, network: &Network) -> Result<(), Error> {
         draft.persist(&file).map(drop).map_err(|failure| failure.error)
     };
     write().map_err(cannot("replace", file))
+}
+
+#[tokio::test]
+async fn a_password_in_the_file_is_neither_served_nor_silently_dropped() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let (dir, key) = (tempfile::tempdir().unwrap(), || SecretKey::from_seed([9; 32]));
+    let (file, silent) = (dir.path().join("network.json"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = format!("http://{}", silent.local_addr().unwrap());
+    let public = network_text(&Network {
+        servers: vec![troth_model::ServerAddress { url: url.clone() }],
+        publishers: vec![troth_model::Publisher { key: key().public(), url, file_url: None }],
+        ..troth_testkit::TestChain::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)").network
+    });
+    let open = || Publisher::open(&file, Some((key(), ([127, 0, 0, 1], 0).into())), false);
+    fs::write(&file, &public).unwrap();
+    let publisher = open().unwrap();
+    fs::write(&file, public.replacen("http://", "http://ann:secret@", 1)).unwrap();
+    let refusal = open().err().map(|error| error.to_string()).unwrap_or_default();
+
+    let address = publisher.sockets.as_ref().unwrap().0.local_addr().unwrap();
+    let fetch = async {
+        let (mut socket, mut reply) = (tokio::net::TcpStream::connect(address).await.unwrap(), String::new());
+        socket.write_all(b"GET /network.json HTTP/1.0\r\n\r\n").await.unwrap();
+        socket.read_to_string(&mut reply).await.map(|_| reply).unwrap()
+    };
+    tokio::select! {
+        Err(error) = publisher.run(|_| ()) => panic!("{error}"),
+        reply = fetch => assert!(reply.ends_with(&public), "{reply:.400}"),
+    }
+    assert!(refusal.contains("no credentials") && !refusal.contains("secret"), "{refusal}");
 }
