@@ -73,3 +73,18 @@ The known issues list these bugs. This is what had been measured for them, on th
 - At 256 kbit/s, the first page of a long answer has timed out on real servers with eleven of twelve silent.
 - Once the catalogue has changed, every run of blocks that a mirror fetches during a state sync carries it, which takes up to 1 MiB.
 - The test `a_flushed_write_that_breaks_a_rule_over_sums` shows a driver losing an error that comes at the commit, and `proxy::scripts` compares damaged scripts with PostgreSQL.
+
+## A second pass, for release 0.3.0
+
+The features that came after the first pass brought the manual to 309 KB, against a limit of 300. This pass moved no page.
+
+| Cut | Where it is told |
+|---|---|
+| The tables of commands, of the options of `troth sql` and `troth import`, and of exit codes | `--help`, which was compared with each row. What it lacks has stayed. |
+| The meaning of each metric | Its `HELP` line. The names stay, since a test holds the page to them. |
+| Steps of proofs in `consensus.md`, and mechanisms in `overload.md` and `storage.md` | The essay of the module that the sentence links to. |
+| The tests of the limits | [Bugs that are limits](2027-01-10-bugs-that-are-limits.md#the-test-of-each-limit). |
+| Where each further promise is broken, and the speeds of jobs | The known issues, and the page on performance. |
+
+The protocol is a fifth of the manual and hardly shrank. Its table of rejections looks like a list that a program could print, but it is a format under the state root.
+The changelog said that validators upgrade one at a time only from 0.2.1, while the guide still offered that from earlier releases. The guide now follows the changelog.
