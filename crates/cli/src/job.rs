@@ -38,7 +38,7 @@ enum Action {
     /// Send the steps of all pending jobs, until none is left. It can be interrupted, and run again by any member
     Run {
         /// The key of a member, or of its staff
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, env = "TROTH_KEY", value_name = "FILE")]
         key: std::path::PathBuf,
         #[command(flatten)]
         connect: connect::Args,
