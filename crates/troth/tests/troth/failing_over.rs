@@ -141,10 +141,6 @@ fn a_large_reply_sends_its_proofs_before_a_reading_that_is_slow_and_the_client_j
     std::thread::sleep(Duration::from_millis(1500));
 
     signal_peers(Signal::STOP);
-    // A process goes on running until one of its threads has had a core on which to take the signal.
-    let is_stopped =
-        |server| std::fs::read_to_string(format!("/proc/{}/stat", site.pid(server))).unwrap().contains(") T ");
-    crate::harness::until("the peers have stopped", || (1..4).all(is_stopped));
     let mut socket = TcpStream::connect(("127.0.0.1", site.ports.first())).unwrap();
     let head = format!("accept: {}\r\ncontent-length: {}", Reply::SPLIT_MEDIA_TYPE, request.len());
     socket.write_all(&[format!("POST /v1/query HTTP/1.1\r\n{head}\r\n\r\n").as_bytes(), &request].concat()).unwrap();

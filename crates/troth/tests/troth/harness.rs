@@ -345,6 +345,11 @@ pub fn payment(id: u64, charity: u64, fund: u64, amount: i64) -> String {
 
 pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    // A process goes on running until one of its threads has had a core on which to take the signal.
+    let is_stopped = || std::fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") T "));
+    while signal == Signal::STOP && !is_stopped() && is_running(pid) {
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 pub fn kill(pid: u32) {
