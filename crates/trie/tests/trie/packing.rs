@@ -83,7 +83,8 @@ fn an_old_file_shrinks_a_bounded_part_at_each_save_and_is_then_left_alone() {
             std::mem::take(&mut *store.written_bytes.lock().unwrap())
         }));
         // The save that ends a sweep is short, and with paging that can be the second. The next sweep packs what it passed over.
-        assert!(written[0] >= 200_000 && written[1].max(written[2]) >= 200_000, "{written:?}");
+        let next = if budget.server_bytes == AMPLE.server_bytes { written[1] } else { written[1].max(written[2]) };
+        assert!(written[0] >= 200_000 && next >= 200_000, "{written:?}");
         assert!(written.iter().all(|bytes| *bytes < 2_000_000), "{written:?}");
         assert_eq!(written[15], 2 * 4096, "{written:?}");
         assert!(disk_bytes() < old_bytes / 2, "{} of {old_bytes}", disk_bytes());

@@ -347,7 +347,9 @@ pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
     // A process goes on running until one of its threads has had a core on which to take the signal.
     let is_stopped = || std::fs::read_to_string(format!("/proc/{pid}/stat")).map_or(true, |stat| stat.contains(") T "));
+    let sent = Instant::now();
     while signal == Signal::STOP && !is_stopped() && is_running(pid) {
+        assert!(sent.elapsed() < PATIENCE, "waited in vain until process {pid} had stopped");
         std::thread::sleep(Duration::from_millis(1));
     }
 }
