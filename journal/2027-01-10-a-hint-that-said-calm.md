@@ -40,3 +40,27 @@ A refused new connection does not name its server. At 5% of refusals, that would
 - I took the early copies of held writes for a main cause. The budget of hedges bounds them to about 43% of the writes, which is 150 calls a second for a server, or under 0.02 cores (*computed*). They stay as they were.
 - I expected that the leases had ended, and that everyone cross-checked. The publishers' logs show that each got a check through in time.
 - Saying "overloaded" by hand, 100 s after the faults, did not end the collapse. The queues in the tunnels were full by then. A hint can only keep a crowd from getting there.
+
+## Two runs with these changes
+Both were of b2d77047, on the same ledger, with nothing changed by hand. Four machines on crowded hosts were replaced beforehand, and the hosts still withheld up to 1.9 cores from a server.
+That build also had [a query that is 9% cheaper](2027-01-10-one-query-is-not-popularity.md), so **the runs do not show what each change gains.** [The manual](../docs/performance.md#twelve-machines-in-three-sites) has their table.
+
+| At 50,000 queries a second | Before | After |
+|---|--:|--:|
+| Healthy: calls for a query | 1.20 | 1.07 |
+| Healthy: connections that a server accepted in a second | about 1,550 | 1,078 |
+| Healthy: p99 in ms, open; connecting | 307; 658 | 274; 600 |
+| Three faulty: queries a second | 31,900, and 12,100 and 13,100 in the two earlier runs | 46,900 |
+| Three faulty: calls for a query; for a write | 3.2; 3.6 | 1.55; 1.5 |
+
+The hint now went to "overloaded" and back, and nine servers at 3.7 cores answered 94% of the load for the whole phase. **The collapse came 30 to 50 s after the other three were back.**
+The killed one took 82 s to catch up, and the paused one never did. I did not find what tipped it: their fetching of blocks, the liar's visitors, or only the backlog that had been growing.
+
+**The second run was meant to show a load that Troth does carry through three faults, and it did not.** At 35,000 a second the median server had over a core to spare. But server 9 had fallen behind twice before the faults,
+and the quorum then needed it. Headers aged to 7 s at once, writes backed up and were refused, and the crowd collapsed after 100 s. That is L2, and no hint can help with it.
+
+## What I would do next
+1. **Make a block cheaper, and put it ahead of queries.** With no queries a block takes 114 ms of its 250 at the median, and with them 157. A validator on a slightly worse host cannot catch up. Under a quota of processor time, a thread's priority does nothing, so a lagging validator must shed more than first calls.
+2. **A paused validator that resumes holds up to 473 MB more than it should,** at the cost of its cache of files, and did not catch up in either run. That may be the cause.
+3. **A query that nobody answers still calls all twelve servers.** That is what fills the links for good. A signed hint could limit it to f + 1.
+4. **A visitor's 300 ms are too few.** A typical first answer takes about 260 ms at the peak, and the publisher sees only part of that.
