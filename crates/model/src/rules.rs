@@ -4,7 +4,7 @@
 //! alter a header, a block's validity or the catalogue of a schema file may change under a released version. That includes
 //! every price in work units, the choice of an index in execution, and the shape of a trie.
 //!
-//! Versions 1 to 3 are released and frozen. To change such a thing, add a field to [`Rules`], give these versions the behaviour
+//! Versions 1 to 4 are released and frozen. To change such a thing, add a field to [`Rules`], give these versions the behaviour
 //! that was released, and set it in the version that is not released yet. Code reads those fields, and never compares version numbers.
 
 use crate::Alphabet;

@@ -78,7 +78,7 @@ pub use writes::Writes;
 /// The version of the way in which a query becomes scans, which a saved answer records.
 ///
 /// Its proofs fit only the scans that were asked then. So if a query that the last release accepted is to give other scans,
-/// raise this, and keep the old choice for answers that record a lower number.
+/// raise this, and keep the old choice for answers that record a lower number. Versions 1 to 5 are released and frozen.
 pub const PLANNER_VERSION: u32 = 5;
 
 /// The longest statement or schema file.

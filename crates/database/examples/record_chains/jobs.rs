@@ -7,7 +7,7 @@ use crate::{
 use troth_model::{Condition, Governance, IndexState, Range, Reads, Rules, Table, Transaction, Value};
 
 const UNUSED_COLUMNS: usize = 90;
-const IDS: std::ops::Range<i64> = 1000..8000;
+const IDS: std::ops::Range<i64> = 1000..22_000;
 
 pub fn record() -> Recorder {
     // With so many columns a row costs over a hundred units, and so a build takes several steps.
@@ -19,7 +19,7 @@ pub fn record() -> Recorder {
     );
     // Rows of 31, 32 and 33 bytes fill a step's batch to one byte less than its size, exactly, and to one more.
     let note = |id: i64| {
-        let body = "a".repeat(26 + (id - IDS.start) as usize / 2400);
+        let body = "a".repeat(26 + (id - IDS.start) as usize / 2400 % 3);
         ("notes", [vec![id.into(), body.as_str().into()], vec![Value::Null; 1 + UNUSED_COLUMNS]].concat())
     };
     let tooth = |level| ("combs", vec![Value::Bytes(hostile_keys::path(0, level))]);
@@ -55,7 +55,7 @@ pub fn record() -> Recorder {
     costly_row(&mut chain);
 
     // The writes between these many passes move the ends of their batches.
-    chain.pass(&"ALTER TABLE notes ADD CHECK (id <> 0);".repeat(24));
+    chain.pass(&"ALTER TABLE notes ADD CHECK (id <> 0);".repeat(4));
     finish(&mut chain);
     chain
 }

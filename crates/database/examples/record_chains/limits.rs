@@ -63,7 +63,7 @@ fn full_block(chain: &mut Recorder) {
         let values = format!("{id}, {member}, {}, 'donation', 500, '2026-03-01'", id % ledger::FUNDS);
         chain.sql(member, &format!("INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES ({values})"))
     };
-    let block = chain.block((0..12_000).map(donation));
+    let block = chain.block((0..18_000).map(donation));
     assert!(!chain.commit_block(block).outcome.left_out.is_empty(), "the block is not full");
 }
 

@@ -1,16 +1,20 @@
 //! Records the chains that `tests/golden_chains` replays. Run it once for each release, as `golden/README.md` says.
 //!
 //! ```sh
-//! cargo run --release -p troth-database --example record_chains golden/v4
+//! cargo run --release -p troth-database --example record_chains golden/v5
 //! ```
 
+mod alterations;
+mod conditional_writes;
 mod epochs;
+mod erasures;
 mod hostile_keys;
 mod jobs;
 mod large_rows;
 mod ledger;
 mod limits;
 mod members;
+mod notices;
 mod proposals;
 mod reasons;
 mod recorder;
@@ -25,6 +29,7 @@ mod stores;
 mod text;
 mod upgrade;
 mod values;
+mod views;
 
 use recorder::Recorder;
 use std::{
@@ -37,7 +42,7 @@ use troth_model::Reason;
 
 type Scenario = fn() -> Recorder;
 
-const SCENARIOS: [(&str, Scenario); 14] = [
+const SCENARIOS: [(&str, Scenario); 19] = [
     ("ledger", ledger::record),
     ("scans", scans::record),
     ("limits", limits::record),
@@ -52,6 +57,11 @@ const SCENARIOS: [(&str, Scenario); 14] = [
     ("upgrade", upgrade::record),
     ("roles", roles::record),
     ("text", text::record),
+    ("views", views::record),
+    ("erasures", erasures::record),
+    ("alterations", alterations::record),
+    ("conditional-writes", conditional_writes::record),
+    ("notices", notices::record),
 ];
 
 fn main() {

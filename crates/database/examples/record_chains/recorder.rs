@@ -73,7 +73,7 @@ impl Recorder {
         let catalogue = if quotas.is_empty() { catalogue } else { catalogue.with_quotas_and_governance() };
         let mut founders = Vec::from_iter(FOUNDERS.map(|number| key(number).public()));
         founders.sort();
-        let epochs = Epochs { founders, closing_height: None };
+        let epochs = Epochs { founders, closing_height: None, naming_heights: Vec::new() };
         let first_state = FirstState {
             time: Timestamp(1_800_000_000_000),
             catalogue: catalogue.bytes().to_vec(),
@@ -130,6 +130,12 @@ impl Recorder {
 
     pub fn sql(&self, signer: i64, sql: &str) -> Transaction {
         self.transaction(signer, self.statements(sql))
+    }
+
+    /// A transaction that says which catalogue it was planned by, as a client's does.
+    pub fn planned(&self, signer: i64, sql: &str) -> Transaction {
+        let planned_at = Statement::PlannedAt(self.replica.state.catalogue().altered_at());
+        self.transaction(signer, [self.statements(sql), vec![planned_at]].concat())
     }
 
     pub fn transaction(&self, signer: i64, statements: Vec<Statement>) -> Transaction {
@@ -189,6 +195,13 @@ impl Recorder {
     /// Records the block by which a network of rules 1 comes to rules 2.
     pub fn close(&mut self) {
         self.replica.epochs.closing_height = Some(self.replica.header.height.next().0);
+        self.recording.epochs = self.replica.epochs.clone();
+        self.commit([]);
+    }
+
+    /// Records the block with which a restart from old data begins.
+    pub fn name_history(&mut self) {
+        self.replica.epochs.naming_heights.push(self.replica.header.height.next().0);
         self.recording.epochs = self.replica.epochs.clone();
         self.commit([]);
     }

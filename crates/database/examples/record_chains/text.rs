@@ -20,24 +20,25 @@ pub fn record() -> Recorder {
 
 fn constraints(chain: &mut Recorder) {
     for (ending, sql) in [
-        ("committed", "INSERT INTO places (name) VALUES ('Колодцы'), ('колодцы'), ('КОЛОДЦЫ'), ('Zoë'), ('ZOË')"),
+        ("unique_violation", "INSERT INTO places (name) VALUES ('Колодцы'), ('КОЛОДЦЫ')"),
+        ("committed", "INSERT INTO places (name) VALUES ('Колодцы'), ('ZOË')"),
         ("unique_violation", "INSERT INTO places (name) VALUES ('zOë')"),
-        ("committed", "INSERT INTO places (name) VALUES ('ÉCOLE')"),
+        ("check_violation", "INSERT INTO places (name) VALUES ('ÉCOLE')"),
         ("check_violation", "INSERT INTO places (name) VALUES ('éCOLE')"),
-        ("committed", "INSERT INTO places (code, mail) VALUES ('éTé', 'Été@a.example')"),
+        ("committed", "INSERT INTO places (code, mail) VALUES ('ÉTÉ', 'été@a.example')"),
         ("check_violation", "INSERT INTO places (code) VALUES ('ÉtÉ')"),
         ("check_violation", "INSERT INTO places (mail) VALUES ('éTé@a.example')"),
-        ("committed", "INSERT INTO places (memo) VALUES ('STRAẞE'), ('Ж'), ('é'), ('É'), ('k'), ('\u{212a}')"),
+        ("committed", "INSERT INTO places (memo) VALUES ('Öж'), ('é'), ('k'), ('ς')"),
         ("check_violation", "INSERT INTO places (memo) VALUES ('STRAßE')"),
         ("unique_violation", "INSERT INTO places (memo) VALUES ('K')"),
-        ("unique_violation", "UPDATE places SET name = 'колодцы' WHERE name = 'Колодцы'"),
+        ("committed", "UPDATE places SET name = 'колодцы' WHERE name = 'Колодцы'"),
         ("committed", "UPDATE places SET visits = visits + 1"),
     ] {
         chain.expect(ending, chain.sql(0, sql));
     }
 }
 
-/// The receipt of a failed `ASSERT` holds the text that it found, which is cut if it is long.
+/// The receipt of a failed `ASSERT` withholds the text that it found, however long that is.
 fn assertions(chain: &mut Recorder) {
     for name in ["я".to_string(), "я".repeat(40), "я".repeat(400), format!("я{}", "\u{10ffff}".repeat(99))] {
         let insert = format!("INSERT INTO places (name) VALUES ('{name}')");
@@ -90,11 +91,11 @@ fn random_writes(chain: &mut Recorder) {
     }
 }
 
-/// The stored rows keep these constraints only because their letters have no case. The views' table gains a column too.
+/// The case of the stored rows' letters decides whether these jobs succeed. The views' table gains a column too.
 fn added_constraints(chain: &mut Recorder) {
-    chain.expect("committed", chain.sql(0, "INSERT INTO donors (email) VALUES ('é@a.example'), ('É@a.example')"));
+    chain.expect("committed", chain.sql(0, "INSERT INTO donors (email) VALUES ('é@a.example'), ('e@a.example')"));
     chain.pass(
-        "CREATE UNIQUE INDEX ON donors (upper(email)); ALTER TABLE places ADD CHECK (name NOT ILIKE 'кОЛОДЦЫ');
+        "CREATE UNIQUE INDEX ON donors (upper(email)); ALTER TABLE places ADD CHECK (name NOT ILIKE 'кОЛОДЕЦ');
          CREATE INDEX ON places (lower(memo)); ALTER TABLE places ADD region TEXT",
     );
     for _ in 0..3 {
@@ -102,7 +103,7 @@ fn added_constraints(chain: &mut Recorder) {
     }
     for (ending, sql) in [
         ("unique_violation", "INSERT INTO donors (email) VALUES ('é@a.example')"),
-        ("check_violation", "INSERT INTO places (name) VALUES ('кОЛОДЦЫ')"),
+        ("check_violation", "INSERT INTO places (name) VALUES ('Колодец')"),
     ] {
         chain.expect(ending, chain.sql(0, sql));
     }

@@ -1,11 +1,11 @@
-//! A network of rules 1 comes to rules 2, stands idle, comes to rules 3, and at last ends an epoch for rules that this release lacks.
+//! A network of rules 1 comes to rules 2, stands idle, comes to rules 3 and 4, and at last ends an epoch for rules that this release lacks.
 
 use crate::{
     epochs,
     recorder::{FOUNDERS, Recorder, key},
     roles,
 };
-use troth_model::{Rules, Statement};
+use troth_model::{Governance, Rules, Statement};
 
 const SCHEMA: &str = "
     CREATE TYPE kind AS ENUM ('gift');
@@ -41,6 +41,14 @@ pub fn record() -> Recorder {
     chain.expect("committed", chain.sql(FOUNDERS.end - 1, "DELETE FROM entries WHERE id = 3"));
     chain.expect("committed", chain.sql(1, &roles::grant(&chain, 1, 11)));
     writes(&mut chain, 4, "committed");
+
+    // Rules 4 bind this pending job to ids, which the rename then shows.
+    chain.pass("CREATE INDEX ON entries (amount)");
+    set_rules(&mut chain, 4);
+    chain.commit([]);
+    writes(&mut chain, 5, "committed");
+    chain.pass("ALTER TABLE entries RENAME TO ledger");
+    chain.expect("committed", chain.govern(Governance::AdvanceJob));
     set_rules(&mut chain, Rules::NEWEST.version + 1);
     chain
 }

@@ -48,7 +48,7 @@ fn constraints(chain: &mut Recorder) {
         ("check_violation", "UPDATE gifts SET booked_on = current_date + 1 WHERE charity = 0"),
         ("unique_violation", "UPDATE gifts SET token = '123e4567-e89b-12d3-a456-426614174000' WHERE charity = 0"),
         ("group_violation", "UPDATE gifts SET amount = -0.01 WHERE charity = 0"),
-        ("committed", "INSERT INTO donors (name, email) VALUES ('Zoë', 'zoe@a.example'), ('ZOË', NULL)"),
+        ("committed", "INSERT INTO donors (name, email) VALUES ('Zoë', 'zoe@a.example'), ('ZOE', NULL)"),
         ("unique_violation", "INSERT INTO donors (name) VALUES ('zOë')"),
         ("check_violation", "INSERT INTO donors (name) VALUES ('  ')"),
         ("check_violation", "INSERT INTO donors (name) VALUES (' nobody ')"),

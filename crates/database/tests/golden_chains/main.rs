@@ -67,20 +67,44 @@ replay_tests! {
     v3_upgrade: "v3/chains/upgrade.zst",
     v3_roles: "v3/chains/roles.zst",
     v3_text: "v3/chains/text.zst",
+    v4_ledger: "v4/chains/ledger.zst",
+    v4_scans: "v4/chains/scans.zst",
+    v4_limits: "v4/chains/limits.zst",
+    v4_reasons: "v4/chains/reasons.zst",
+    v4_large_rows: "v4/chains/large-rows.zst",
+    v4_hostile_keys: "v4/chains/hostile-keys.zst",
+    v4_values: "v4/chains/values.zst",
+    v4_members: "v4/chains/members.zst",
+    v4_epochs: "v4/chains/epochs.zst",
+    v4_schema_changes: "v4/chains/schema-changes.zst",
+    v4_jobs: "v4/chains/jobs.zst",
+    v4_upgrade: "v4/chains/upgrade.zst",
+    v4_roles: "v4/chains/roles.zst",
+    v4_text: "v4/chains/text.zst",
+    v4_views: "v4/chains/views.zst",
+    v4_erasures: "v4/chains/erasures.zst",
+    v4_alterations: "v4/chains/alterations.zst",
+    v4_conditional_writes: "v4/chains/conditional-writes.zst",
+    v4_notices: "v4/chains/notices.zst",
 }
 
 #[test]
 fn v2_stores_open_whole_and_their_chains_go_on() {
-    assert_stores_open_whole("v2");
+    assert_stores_open_whole("v2", &["jobs", "upgrade"]);
 }
 
 #[test]
 fn v3_stores_open_whole_and_their_chains_go_on() {
-    assert_stores_open_whole("v3");
+    assert_stores_open_whole("v3", &["jobs", "upgrade"]);
 }
 
-fn assert_stores_open_whole(release: &str) {
-    for name in ["jobs", "upgrade"] {
+#[test]
+fn v4_stores_open_whole_and_their_chains_go_on() {
+    assert_stores_open_whole("v4", &["jobs", "upgrade", "views", "erasures"]);
+}
+
+fn assert_stores_open_whole(release: &str, chains: &[&str]) {
+    for name in chains {
         let store = Arc::new(MemoryStore::default());
         store.write(0, &read(&format!("{release}/stores/{name}.zst"))).unwrap();
         store.sync().unwrap();

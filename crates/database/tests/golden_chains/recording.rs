@@ -12,7 +12,7 @@ pub struct Recording {
     /// The network's id, which commits to the first state.
     pub network: Hash,
     pub blocks: Vec<RecordedBlock>,
-    #[borsh(deserialize_with = "read_epochs")]
+    #[borsh(deserialize_with = "read_if_present")]
     pub epochs: Epochs,
 }
 
@@ -22,12 +22,14 @@ pub struct Epochs {
     pub founders: Vec<PublicKey>,
     /// The height of the block by which a network of rules 1 comes to rules 2.
     pub closing_height: Option<u64>,
+    #[borsh(deserialize_with = "read_if_present")]
+    pub naming_heights: Vec<u64>,
 }
 
-/// The files of version 1 end before this field.
-fn read_epochs(reader: &mut impl io::Read) -> io::Result<Epochs> {
+/// Reads the last field of a file. The files of earlier versions end before it.
+fn read_if_present<T: BorshDeserialize + Default>(reader: &mut impl io::Read) -> io::Result<T> {
     let mut rest = Vec::new();
-    if reader.read_to_end(&mut rest)? == 0 { Ok(Epochs::default()) } else { borsh::from_slice(&rest) }
+    if reader.read_to_end(&mut rest)? == 0 { Ok(T::default()) } else { borsh::from_slice(&rest) }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -68,6 +68,8 @@ impl Replica {
         let (height, founders) = (self.header.height.next().0, Committee(self.epochs.founders.clone()));
         let transition = if self.epochs.closing_height == Some(height) {
             Some(Transition::Close(&founders))
+        } else if self.epochs.naming_heights.contains(&height) {
+            Some(Transition::Name)
         } else if self.has_epoch_ended() {
             Some(Transition::Open(CERTIFICATE))
         } else {
