@@ -236,8 +236,11 @@ impl Rules {
         ..*Self::V3
     };
 
+    /// Not released yet.
+    pub const V5: &Self = &Self { version: 5, ..*Self::V4 };
+
     /// Every version that this build can run, oldest first.
-    pub const ALL: &[&Self] = &[Self::V1, Self::V2, Self::V3, Self::V4];
+    pub const ALL: &[&Self] = &[Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
 
     /// New networks are founded under these.
     pub const NEWEST: &Self = Self::ALL[Self::ALL.len() - 1];
