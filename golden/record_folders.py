@@ -99,7 +99,7 @@ class Cluster:
 
     def spawn(self, number: int) -> None:
         args = ["serve", f"net/server-{number}"]
-        if number == MIRROR:
+        if not Path(args[1]).exists():
             args = ["mirror", f"net/mirror-{number}", *NETWORK, "--listen", f"127.0.0.1:{self.port + number}"]
         with open(f"log-{number}", "w") as log:
             self.processes[number] = subprocess.Popen([self.binary, *args], stderr=log)
@@ -175,7 +175,7 @@ def found(cluster: Cluster) -> None:
         write_csv("numbers", "id,n", (f"{n},0" for n in range(30_000))),
         write_csv("paths", "id,n", (f"{comb_key(n)},{n}" for n in range(800))),
     ]
-    options = ["--servers=4", "--mirrors=1", f"--port={cluster.port}", f"--schema={HERE / 'schema.sql'}"]
+    options = ["--servers=4", "--mirrors=1", "--notice=10", f"--port={cluster.port}", f"--schema={HERE / 'schema.sql'}"]
     with subprocess.Popen([cluster.binary, "cluster", "up", "net", *options, *loads], stdout=subprocess.PIPE) as up:
         assert up.stdout and up.stdout.readline().startswith(b"ready")
         up.terminate()
@@ -211,11 +211,12 @@ def write_history(cluster: Cluster) -> None:
 
 
 def write_text(cluster: Cluster) -> None:
-    """Stores rows that keep their constraints only while letters outside ASCII have no case, and text in receipts."""
+    """Stores letters outside ASCII under constraints that depend on their case."""
     for status, sql in [
-        ("committed", "INSERT INTO places (name) VALUES ('Колодцы'), ('колодцы'), ('Zoë'), ('ZOË'), ('ÉCOLE')"),
-        ("committed", "INSERT INTO places (name, memo) VALUES ('Été', 'é'), ('éTé', 'É'), ('ÉTÉ', 'Ж')"),
-        ("committed", "INSERT INTO places (code, mail, founded) VALUES ('éTé', 'Été@a.example', current_date)"),
+        ("committed", "INSERT INTO places (name) VALUES ('Колодцы'), ('колодцы и вода'), ('Zoë'), ('ZOË B')"),
+        ("committed", "INSERT INTO places (name, memo) VALUES ('Été', 'é'), ('éTé 2', 'Ö')"),
+        ("committed", "INSERT INTO places (code, mail, founded) VALUES ('ÉTÉ', 'été@a.example', current_date)"),
+        ("rejected", "INSERT INTO places (name) VALUES ('ÉCOLE')"),
         ("rejected", "INSERT INTO places (name) VALUES ('zOë')"),
         ("rejected", "UPDATE places SET founded = current_date + 2"),
         ("rejected", "ASSERT (SELECT max(name) FROM places) = 'Cy'"),
@@ -232,7 +233,7 @@ def revoke_votes(cluster: Cluster) -> None:
 
 
 def change_network(cluster: Cluster) -> None:
-    """Uses what versions 2 and 3 of the rules added, and leaves the network in epoch 1 with a pending job."""
+    """Uses what the rules have added since version 1, and leaves the network in epoch 1 with a pending job."""
     staff = cluster.sql("verified", "SELECT key FROM troth_keys WHERE staff = 'staff'")["rows"][0][0].removeprefix("\\x")
     for sql in [
         f"ALTER KEY '{staff}' FOR ALL ON paths, numbers VALID UNTIL '9000-01-01' QUOTA 50 PERCENT",
@@ -251,11 +252,12 @@ def change_network(cluster: Cluster) -> None:
     cluster.write("committed", "UPDATE entries SET kind = 'fee' WHERE id = 11")
     cluster.write("committed", "INSERT INTO grants (fund) VALUES (1)")
     revoke_votes(cluster)
-    cluster.enact("SET RULES 3; CREATE INDEX entries_by_memo ON entries (memo) WHERE kind = 'fee'")
+    cluster.enact("SET RULES 4; CREATE INDEX entries_by_memo ON entries (memo) WHERE kind = 'fee'")
+    wait_until(lambda: "epoch=1" in Path("log-0").read_text())
 
     Path("bank.toml").write_text(MAPPING)
     write_csv("bank", "Date,Details,Value", ["04/03/2026,Gift,25.00", "04/03/2026,Gift,25.00", "12/03/2026,Pumps,-9.50"])
-    cluster.run("import", "entries", "bank.csv", "--mapping=bank.toml", *NETWORK, "--key", KEY, "--home=importer")
+    cluster.run("import", "entries", "bank.csv", "--mapping=bank.toml", "--total=40.50", *NETWORK, "--key", KEY, "--home=importer")
 
 
 def leave_subscriber(cluster: Cluster, cursor: str, table: str, column: str, source: str, row: int = 1) -> Json:
@@ -276,10 +278,12 @@ def leave_writes_unsettled(cluster: Cluster) -> Json:
     """Halts the chain while clients write, so that they never learn the outcomes. Returns those, by id."""
     write_csv("comments", "id,body", (f"{n},hello" for n in range(2500)))
     write = "UPDATE funds SET budget = budget + 1 WHERE id = 2"
+    cluster.sql("verified", "SELECT count(*) FROM funds", home="unsettled")
     cluster.send(signal.SIGSTOP, [2, 3])
-    expired = cluster.sql("unknown", write, "--timeout=2", "--expire=1", home="unsettled")
-    committed = cluster.sql("unknown", write, "--timeout=2", home="unsettled")
-    cluster.import_file("comments", "--timeout=2", check=False)
+    hasty = ("--timeout=2", f"--server=http://127.0.0.1:{cluster.port}")
+    committed = cluster.sql("unknown", write, *hasty, "--expire=600", home="unsettled")
+    expired = cluster.sql("unknown", write, *hasty, "--expire=1", home="unsettled")
+    cluster.import_file("comments", *hasty, check=False)
     cluster.send(signal.SIGCONT, [2, 3])
     outcomes = {}
     for unknown in [expired, committed]:
@@ -404,12 +408,12 @@ def start_again(cluster: Cluster, backup: Path) -> None:
     cluster.stop(signal.SIGKILL, cluster.processes)
     shutil.rmtree("net")
     shutil.copytree(backup / "net", "net")
-    cluster.run("disk", "vouch", "--despite-lost-votes", *(f"net/server-{number}" for number in VALIDATORS))
+    cluster.run("disk", "vouch", *(f"net/server-{number}" for number in VALIDATORS))
     cluster.start(VALIDATORS)
 
 
 def fork(cluster: Cluster, backup: Path) -> Json:
-    """Starts two histories from a backup, and shows the second to a client that has seen the first."""
+    """Starts two unnamed histories from copies of the folders, and shows the second to a client that has seen the first."""
     shutil.rmtree("home")
     start_again(cluster, backup)
     seen = cluster.write("committed", "UPDATE funds SET budget = 0")["proven_at"]
@@ -467,7 +471,7 @@ def set_back_clocks() -> None:
 def main(description: str, recorder: Callable[[Cluster, Path], None]) -> None:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("binary", type=Path, help="the released troth")
-    parser.add_argument("output", type=Path, help="the folder of its archives, such as golden/v4/folders")
+    parser.add_argument("output", type=Path, help="the folder of its archives, such as golden/v5/folders")
     parser.add_argument("--port", type=int, default=7700, help="the first of 100 free ports")
     args = parser.parse_args()
     cluster = Cluster(args.binary.resolve(), args.port)

@@ -66,7 +66,8 @@ def found(cluster: Cluster) -> None:
 def record(cluster: Cluster, output: Path) -> None:
     def import_file(table: str, file: str, mapping: str, *options: str) -> None:
         usual = [f"--mapping={mapping}.toml", *NETWORK, "--key", KEY, "--home=importer"]
-        cluster.run("import", table, file, *usual, *options, check=not options)
+        unchecked = [] if table == "statements" else ["--unchecked"]
+        cluster.run("import", table, file, *usual, *unchecked, *options, check=not options)
 
     def count(table: str) -> int:
         return int(cluster.sql("verified", f"SELECT count(*) FROM {table}")["rows"][0][0])

@@ -3,10 +3,11 @@
 mod since_v2;
 mod v2;
 mod v3;
+mod v4;
 
 use crate::{
     governance::{pass, relay, rows_from},
-    harness::{Site, until},
+    harness::{Output, Site, until},
     jobs::run_jobs,
     mirrors::{said, url},
     restores::until_ready,
@@ -233,6 +234,10 @@ fn v1_saved_answers_and_fork_evidence_prove_the_same() {
 
 fn assert_evidence_proves_the_same(archive: &str) {
     let (site, expected) = unpack(archive);
+    assert_verdicts_stand(&site, &expected);
+}
+
+fn assert_verdicts_stand(site: &Site, expected: &Value) {
     let proven = ["status", "as_of", "height", "header", "heights", "headers", "signers", "columns", "rows"];
     for (file, verdicts) in expected["verdicts"].as_object().unwrap() {
         let lines = site.run(&["verify", file, "--network", "net/network.json", "--format", "json"]).lines();
@@ -276,9 +281,9 @@ pub fn start_validators(site: &mut Site, expected: &Value) {
 /// Edits the addresses as text, so that everything else in these files stays as the release wrote it.
 fn move_to_own_ports(site: &Site, expected: &Value) {
     let recorded_port = expected["port"].as_u64().unwrap() as u16;
-    let settings = VALIDATORS.map(|folder| format!("{folder}/settings.toml"));
-    let networks = VALIDATORS.into_iter().chain(["net", "net/mirror-4"]).map(|folder| format!("{folder}/network.json"));
-    for file in networks.chain(settings).chain(["exported.json".into()]).filter(|file| site.path(file).exists()) {
+    let folders = VALIDATORS.into_iter().chain(["net", "net/server-4", "net/mirror-4", "published"]);
+    let files = folders.flat_map(|folder| [format!("{folder}/settings.toml"), format!("{folder}/network.json")]);
+    for file in files.chain(["exported.json".into()]).filter(|file| site.path(file).exists()) {
         let moved = (0..100).fold(site.read(&file), |text, n| {
             text.replace(&format!(":{}\"", recorded_port + n), &format!(":{}\"", site.ports.first() + n))
         });

@@ -23,6 +23,11 @@ macro_rules! test_every_release {
             fn v3() {
                 super::$test("v3/folders");
             }
+
+            #[test]
+            fn v4() {
+                super::$test("v4/folders");
+            }
         }
     )*};
 }
