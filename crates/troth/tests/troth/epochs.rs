@@ -67,7 +67,8 @@ fn three_epochs_outlast(cut_power: fn(&Site)) {
         writer.join().unwrap()
     });
     let shown = proposal(&site, &format!("show {outdated}")).stdout;
-    assert!(shown.contains("1. Run version 4 of the rules") && shown.contains("can no longer be enacted"), "{shown}");
+    let change = format!("1. Run version {} of the rules", Rules::NEWEST.version);
+    assert!(shown.contains(&change) && shown.contains("can no longer be enacted"), "{shown}");
 
     cut_power(&site);
     start(&mut site);

@@ -148,7 +148,7 @@ fn a_client_that_never_saw_a_failure_follows_every_validator_that_moves() {
 fn an_export_fails_rather_than_write_a_committee_that_may_have_retired() {
     let mut site = Site::openhand(4);
     site.mirror(5, &[url(&site, 1)]);
-    pass(&site, "SET RULES 4");
+    pass(&site, &crate::epochs::same_rules());
     pay(&site, 1);
     assert_eq!(rows_from(&site, 5, COUNT), json!([[1]]));
     site.kill([1]);

@@ -255,7 +255,7 @@ fn a_validator_whose_blocks_are_deleted_fetches_a_state_without_waiting_for_them
     let mut site = Site::openhand(4);
     site.kill([3]);
     for id in 1..=3 {
-        pass(&site, "SET RULES 4");
+        pass(&site, &crate::epochs::same_rules());
         pay(&site, id);
     }
     site.set(3, "catch_up_timeout_ms", 600_000);

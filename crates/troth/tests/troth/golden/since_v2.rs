@@ -98,7 +98,7 @@ fn servers_and_homes_go_on_after_a_validator_has_retired(archives: &str) {
 }
 
 fn backup_passes_its_check_and_starts_a_network(archives: &str) {
-    let (mut site, expected) = unpack(&format!("{archives}/retired.tar.xz"));
+    let (mut site, mut expected) = unpack(&format!("{archives}/retired.tar.xz"));
     move_to_own_ports(&site, &expected);
     succeed(&site, &["backup", "check", "backup", "--network", "net/network.json"]);
     // The home has seen blocks after the backup's.
@@ -107,6 +107,11 @@ fn backup_passes_its_check_and_starts_a_network(archives: &str) {
         fs::remove_dir_all(site.path(folder).join("data")).unwrap();
         succeed(&site, &["backup", "restore", "--lose-later-writes", "backup", folder]);
     }
+    // From rules 4 on, the restart itself ends an epoch.
+    let (epochs, recorded) = ("SELECT *, _since, _until FROM troth_epochs FOR SYSTEM_TIME ALL", &mut expected["rows"]);
+    let rows = recorded.as_object_mut().unwrap().remove(epochs).unwrap();
+    let last = rows.as_array().unwrap().iter().filter_map(|row| row[0].as_u64()).max().unwrap();
+    recorded[format!("{epochs} WHERE number <= {last}")] = rows;
     (0..3).for_each(|server| site.serve_aloud(server));
     assert_has_every_row(&site, 1, &expected);
     site.sql("UPDATE funds SET budget = 9").expect("committed");
