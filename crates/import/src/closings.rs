@@ -20,7 +20,7 @@ const VERSION_1: &[u8] = b"troth import balances 1\n";
 
 pub struct Closings {
     path: PathBuf,
-    pub by_day: BTreeMap<i64, Closing>,
+    by_day: BTreeMap<i64, Closing>,
     /// Whether the present statement has all of its first day.
     pub begins_with_day: bool,
 }
@@ -32,18 +32,14 @@ pub struct Closing {
     seen_at: Height,
 }
 
-/// How a statement's opening balance fits the earlier ones.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Opening {
-    Unknown,
-    Agrees,
-    /// It is the balance at which the last statement ended, in the middle of this one's first day.
-    WithinDay,
-    Differs {
-        opening: Money,
-        day: i64,
-        closing: Money,
-    },
+/// A balance from which the stored rows may lead to a statement.
+#[derive(Clone, Copy)]
+pub struct Anchor {
+    pub day: i64,
+    pub balance: Money,
+    pub seen_at: Height,
+    /// The first day that was known by then.
+    pub first_day: i64,
 }
 
 impl Closings {
@@ -54,24 +50,17 @@ impl Closings {
         Ok(Self { by_day: record::load(&path, VERSION_1)?.unwrap_or_default(), path, begins_with_day: true })
     }
 
-    pub fn judge(&self, period: &Period) -> Opening {
-        let Some((days, &(opening, _))) = period.days.as_ref().zip(period.source.figures.balances.as_ref()) else {
-            return Opening::Unknown;
-        };
-        let is_opening = |closing: &Closing| closing.balance == Some(opening);
-        match (self.by_day.range(..days.start()).next_back(), self.by_day.last_key_value()) {
-            (Some((_, closing)), _) if is_opening(closing) => Opening::Agrees,
-            // If later days are known too, an earlier line has changed by just the sum of the first day.
-            (_, Some((last, closing))) if last == days.start() && is_opening(closing) => Opening::WithinDay,
-            (Some((&day, &Closing { balance: Some(closing), .. })), _) => Opening::Differs { opening, day, closing },
-            _ => Opening::Unknown,
-        }
+    /// `None` if the last known day had no balance.
+    pub fn last_before(&self, day: i64) -> Option<Anchor> {
+        let (&day, &Closing { balance, seen_at }) = self.by_day.range(..day).next_back()?;
+        let first_day = self.by_day.iter().find(|(_, it)| it.seen_at <= seen_at).map_or(day, |(day, _)| *day);
+        Some(Anchor { day, balance: balance?, seen_at, first_day })
     }
 
-    /// The height at which this day's balance was seen, and the first day that was known by then.
-    pub fn basis_of(&self, day: i64) -> (Height, i64) {
-        let seen_at = self.by_day[&day].seen_at;
-        (seen_at, self.by_day.iter().find(|(_, it)| it.seen_at <= seen_at).map_or(day, |(day, _)| *day))
+    /// If the last known day is this one and ended at this balance, the height at which the table had just its rows.
+    pub fn seen_at(&self, day: i64, balance: Money) -> Option<Height> {
+        let (last, closing) = self.by_day.last_key_value()?;
+        (*last == day && closing.balance == Some(balance)).then_some(closing.seen_at)
     }
 
     /// Stores the statement's balances in place of those of its days. The table holds all of it at `seen_at`.

@@ -2,11 +2,12 @@
 
 use super::{
     Import,
-    closings::{Closings, Opening},
+    closings::Closings,
+    opening::Opening,
     overlap::{self, State, Stored},
     period::Period,
     progress::Progress,
-    questions::{Answer, Case, describe},
+    questions::{Answer, Case},
     reconcile::{Findings, Terms, reconcile},
     repeats,
     scratch::Run,
@@ -14,14 +15,15 @@ use super::{
     source::{Line, Source},
     withdrawal::Reversals,
 };
-use crate::reader::{self, meaning};
-use anyhow::{Context, Result, bail};
+use crate::reader::{
+    self,
+    meaning::{self, Fingerprint},
+};
+use anyhow::{Context, Result};
 use itertools::Itertools;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use troth_model::{Condition, Height, Value};
 
-/// An account that has no row in a statement's days is sought so many days before them, in turn.
-const DAYS_BACK: [i64; 2] = [35, 400];
 /// A bank may move a line by so many days, as over a long weekend.
 const MOVED_DAYS_MAX: i64 = 4;
 
@@ -30,6 +32,7 @@ pub struct Compared<'a> {
     pub period: Period<'a>,
     pub lines: Run<Line>,
     pub findings: Findings,
+    pub opening: Opening,
     /// What the home is to remember once the lines are stored.
     pub closings: Option<Closings>,
 }
@@ -62,41 +65,32 @@ impl Import<'_> {
         let period = Period::of(self.table, source, [answers.from, answers.to])?;
         let mut closings =
             source.is_statement().then(|| Closings::read(self.home, self.destination(), &period)).transpose()?;
+        let heights = [began, answers.plan().map(|plan| plan.height)].into_iter().flatten();
+        let baseline = heights.fold(snapshot.height, Height::min);
+        let rows = self.candidates(snapshot, &period).await?;
         let opening = match &closings {
-            Some(closings) => self.judge_opening(snapshot, &period, closings).await?,
+            Some(closings) => self.judge_opening(snapshot, (&period, &rows), closings, end_of(baseline)).await?,
             None => Opening::Unknown,
         };
-        let first_day = period.days.as_ref().map(|days| *days.start());
-        let heights = [began, answers.plan().map(|plan| plan.height)].into_iter().flatten();
-        let equal_rows = answers.equal_rows.or(is_finished.then_some(Answer::Same));
+        let split_day = match (opening, &period.days) {
+            (Opening::WithinDay(end), Some(days)) => Some((*days.start(), end)),
+            _ => None,
+        };
         let mut terms = Terms {
-            baseline: end_of(heights.fold(snapshot.height, Height::min)),
-            continues: answers.add_all.map(|_| i64::MAX).or(first_day.filter(|_| opening == Opening::WithinDay)),
-            adopts_before: 0,
-            takes_equal_rows: equal_rows == Some(Answer::Same) && source.by_values().is_none(),
-            ignores_zeros: answers.leading_zeros.or(equal_rows).map(|answer| answer == Answer::Same),
+            baseline: end_of(baseline),
+            split_day,
+            adds_all: answers.add_all.is_some(),
+            adopted: HashSet::new(),
+            equal_rows: answers.equal_rows.or(is_finished.then_some(Answer::Same)),
+            ignores_zeros: None,
             doubts_references: false,
         };
-        // The same account may have had other constants.
-        let is_same_account = answers.account == Some(Answer::Same) && source.by_values().is_some();
-        let sought = match is_same_account && source.is_statement() {
-            true => Condition::And(vec![period.owner.clone(), period.whole()]),
-            false => period.among(period.whole()),
-        };
-        let rows = self.rows_of(snapshot, &period, sought).await?;
-        let (mut lines, mut findings) = reconcile(snapshot, &period, &rows, terms, self.home).await?;
-        if findings.believed > 0 && equal_rows.is_none() && findings.has_copied_days() {
-            terms.doubts_references = true;
-            (lines, findings) = reconcile(snapshot, &period, &rows, terms, self.home).await?;
-        }
-        // A finished import whose lines equal rows under other ids was told that those are the account's.
-        let was_same_account = is_finished && !findings.equals.is_empty() && findings.last_change == 0;
-        if is_same_account || was_same_account && source.by_values().is_some() {
-            terms.adopts_before = findings.oldest_own.unwrap_or(i128::MAX).min(terms.baseline + 1);
-            (lines, findings) = reconcile(snapshot, &period, &rows, terms, self.home).await?;
-        } else if answers.account.is_none() && !is_finished && source.by_values().is_some() {
-            let is_known = closings.as_ref().is_none_or(|closings| !closings.by_day.is_empty());
-            self.check_account(snapshot, &period, &findings, terms.baseline, is_known).await?;
+        terms.ignores_zeros = answers.leading_zeros.or(terms.equal_rows).map(|answer| answer == Answer::Same);
+        let (mut lines, mut findings) = reconcile(snapshot, &period, &rows, &terms, self.home).await?;
+        terms.doubts_references = findings.believed > 0 && terms.equal_rows.is_none() && findings.has_copied_days();
+        terms.adopted = self.adopted(snapshot, &period, (&findings, &terms), baseline, is_finished).await?;
+        if terms.doubts_references || !terms.adopted.is_empty() {
+            (lines, findings) = reconcile(snapshot, &period, &rows, &terms, self.home).await?;
         }
         let moved = match opening {
             Opening::Unknown if source.is_statement() => self.find_moved(snapshot, &period, &lines, &findings).await?,
@@ -117,39 +111,56 @@ impl Import<'_> {
             answers.check_plan(&case)?;
         }
         closings.take_if(|_| !findings.missing.is_empty() && answers.replace.is_none());
-        closings.iter_mut().for_each(|closings| closings.begins_with_day = terms.continues.is_none());
-        Ok(Compared { period, lines, findings, closings })
+        closings.iter_mut().for_each(|closings| closings.begins_with_day = split_day.is_none() && !terms.adds_all);
+        Ok(Compared { period, lines, findings, opening, closings })
     }
 
-    /// The `sought` rows of the period, as its reversals have left them.
-    async fn rows_of(&self, snapshot: Snapshot<'_>, period: &Period<'_>, sought: Condition) -> Result<Run<Stored>> {
-        let rows =
-            overlap::rows(snapshot, sought, period.source.formula.as_ref().map(|it| it.place), self.home).await?;
+    /// The rows that may be the file's lines. An account may have had other constants under an earlier mapping.
+    async fn candidates(&self, snapshot: Snapshot<'_>, period: &Period<'_>) -> Result<Run<Stored>> {
+        match period.source.by_values() {
+            Some(_) => self.rows_of(snapshot, &period.with_any_constants()).await,
+            None => self.rows_of(snapshot, period).await,
+        }
+    }
+
+    /// The rows of the period, as its reversals have left them.
+    pub async fn rows_of(&self, snapshot: Snapshot<'_>, period: &Period<'_>) -> Result<Run<Stored>> {
+        let id = period.source.formula.as_ref().map(|it| it.place);
+        let rows = overlap::rows(snapshot, period.among(period.whole()), id, self.home).await?;
         match Reversals::of(self.id, period) {
             Some(reversals) => reversals.apply(snapshot, period, rows, self.home).await,
             None => Ok(rows),
         }
     }
 
-    /// A remembered balance says nothing once another import has corrected the days before it, or filled those after it.
-    async fn judge_opening(&self, snapshot: Snapshot<'_>, period: &Period<'_>, closings: &Closings) -> Result<Opening> {
-        let opening = closings.judge(period);
-        let (Opening::Differs { day, .. }, Some(days), Some(formula)) =
-            (opening, &period.days, period.source.by_values())
-        else {
-            return Ok(opening);
+    /// The keys of the foreign rows that are the account's. It fails if the user must say which those are.
+    async fn adopted(
+        &self,
+        snapshot: Snapshot<'_>,
+        period: &Period<'_>,
+        (findings, terms): (&Findings, &Terms),
+        baseline: Height,
+        is_finished: bool,
+    ) -> Result<HashSet<Fingerprint>> {
+        let doubts = self.doubts(snapshot, period, findings, terms.baseline).await?;
+        // A finished import whose lines are like foreign rows was told that those are the account's.
+        let was_same = is_finished && findings.last_change == 0 && findings.foreign.iter().any(|it| it.line.is_some());
+        let mut adopted = match self.args.answers.account.or(was_same.then_some(Answer::Same)) {
+            // The import's own corrections must not change which rows the answer speaks of.
+            Some(Answer::Same) if baseline < snapshot.height => {
+                let then = Snapshot { height: baseline, ..snapshot };
+                let rows = self.candidates(then, period).await?;
+                let (_, earlier) = reconcile(then, period, &rows, terms, self.home).await?;
+                let mut adopted = self.doubts(then, period, &earlier, terms.baseline).await?.adopted(i128::MIN);
+                adopted.extend(doubts.adopted(terms.baseline));
+                adopted
+            }
+            Some(Answer::Same) => doubts.adopted(i128::MIN),
+            None if !is_finished => doubts.ask().map(|()| HashSet::new())?,
+            _ => HashSet::new(),
         };
-        let (seen_at, first_day) = closings.basis_of(day);
-        let earlier = Period { days: Some(first_day..=days.start() - 1), ..period.clone() };
-        let outdates = |Stored { state, version }: Stored| {
-            let is_news = match state {
-                State::Gone => version.until > Some(end_of(seen_at)),
-                _ => version.since > end_of(seen_at) || period.source.day_of(self.table, &version.row) > Some(day),
-            };
-            is_news && !formula.own_ids(&[&version.row], 0).is_empty()
-        };
-        let rows = self.rows_of(snapshot, &earlier, earlier.among(earlier.whole())).await?;
-        Ok(if rows.items().process_results(|mut rows| rows.any(outdates))? { Opening::Unknown } else { opening })
+        adopted.extend(doubts.proven);
+        Ok(adopted)
     }
 
     /// A line that is new on the last stored day, with a row from just before the statement that differs only in its time.
@@ -167,9 +178,9 @@ impl Import<'_> {
             return Ok(None);
         };
         let earlier = Period { days: Some(day - MOVED_DAYS_MAX..=days.start() - 1), ..period.clone() };
-        let rows = self.rows_of(snapshot, &earlier, earlier.among(earlier.whole())).await?;
+        let rows = self.rows_of(snapshot, &earlier).await?;
         let places = Vec::from_iter(source.compared_places.iter().copied().filter(|&n| Some(n) != source.time_place));
-        let is_own = |it: &Stored| it.state != State::Gone && !formula.own_ids(&[&it.version.row], 0).is_empty();
+        let is_own = |it: &Stored| it.state != State::Gone && formula.has_made(&it.version.row);
         let by_values = |stored: Stored| (meaning::of_row(table, &places, &stored.version.row), stored);
         let mut rows: HashMap<_, _> = rows.items().filter_ok(is_own).map_ok(by_values).try_collect()?;
         let moved = |line: Line| {
@@ -177,48 +188,6 @@ impl Import<'_> {
             Some((line.number, rows.remove(&meaning::of_row(table, &places, &row))?))
         };
         Ok(lines.items().filter_map_ok(moved).next().transpose()?)
-    }
-
-    /// Fails if rows that are not the account's by their ids may be so all the same, under an earlier label or mapping.
-    async fn check_account(
-        &self,
-        snapshot: Snapshot<'_>,
-        period: &Period<'_>,
-        findings: &Findings,
-        baseline: i128,
-        is_known: bool,
-    ) -> Result<()> {
-        let days = period.days.as_ref().filter(|_| findings.oldest_own.is_none_or(|since| since > baseline));
-        let equal = findings.equals.iter().min_by_key(|(_, stored)| stored.version.since);
-        let equal = equal.map(|(line, it)| {
-            (it.version.since, format!("line {line} equals the row ({})", describe(period, it.latest())))
-        });
-        let mut sign = equal
-            .or(days.and(findings.oldest_other).map(|since| (since, "the table has rows of the file's days".into())));
-        if let Some(days) = days.filter(|_| sign.is_none() && !is_known && !period.constants.is_empty()) {
-            let edges = [days.start(), days.end()].map(|&day| period.during(&(day..=day)));
-            let elsewhere =
-                period.oldest_own(snapshot, Condition::And(vec![period.owner.clone(), Condition::Or(edges.into())]));
-            sign = elsewhere.await?.map(|it| {
-                (it.since, format!("the label has the row ({}) with other constants", describe(period, &it.row)))
-            });
-        }
-        let is_older = |since: &i128| *since <= baseline && findings.oldest_own.is_none_or(|own| *since < own);
-        let Some((since, sign)) = sign.filter(|(since, _)| is_older(since)) else { return Ok(()) };
-        for (days, back) in period.days.iter().cartesian_product(DAYS_BACK) {
-            let earlier = period.among(period.during(&(days.start() - back..=days.start() - 1)));
-            if period
-                .oldest_own(snapshot, earlier)
-                .await?
-                .is_some_and(|own| own.since < since || findings.equals.is_empty())
-            {
-                return Ok(());
-            }
-        }
-        bail!(
-            "{sign}, but not from this label and mapping. Give --account same if such rows are this account's, as after \
-             a change to its mapping, or --account new if they are not"
-        )
     }
 
     /// If the import has ended, returns the first line whose row is not in the table.

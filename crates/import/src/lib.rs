@@ -4,6 +4,7 @@
 //! (`questions`), decides which lines go together and in what order (`plan`), and only then sends them (`sender`).
 //! A `Record` in the client's home lets a later run go on where this one stopped.
 
+mod account;
 mod closings;
 mod compare;
 mod gather;
@@ -11,12 +12,15 @@ mod groups;
 mod history;
 mod keys;
 mod ledger;
+mod likeness;
 mod migration;
+mod opening;
 mod overlap;
 mod period;
 mod plan;
 mod preview;
 mod progress;
+mod proof;
 mod questions;
 pub mod reader;
 mod recognise;

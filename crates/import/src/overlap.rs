@@ -7,7 +7,10 @@ use super::{
     snapshot::{RowVersion, Snapshot, values_in},
     source::Line,
 };
-use crate::reader::{column_at, meaning};
+use crate::reader::{
+    column_at,
+    meaning::{self, Fingerprint, fingerprint},
+};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::{Either, Itertools};
@@ -27,7 +30,8 @@ pub struct Stored {
 #[derive(Clone, BorshSerialize, BorshDeserialize, PartialEq, Eq, PartialOrd, Ord)]
 pub enum State {
     Present,
-    Became(Vec<Value>),
+    /// The row has been updated, to this.
+    Became(RowVersion),
     /// Staff have reversed it. It still stands for its line, and cannot be withdrawn again.
     Cancelled,
     /// It was deleted, or an import has reversed it.
@@ -43,7 +47,18 @@ enum Entry {
 impl Stored {
     /// The row as it is now, or was last.
     pub fn latest(&self) -> &[Value] {
-        if let State::Became(row) = &self.state { row } else { &self.version.row }
+        if let State::Became(present) = &self.state { &present.row } else { &self.version.row }
+    }
+
+    /// When the row was last written, deleted or withdrawn.
+    pub fn last_change(&self) -> i128 {
+        let ended = self.version.until.unwrap_or(self.version.since);
+        if let State::Became(present) = &self.state { present.since } else { ended }
+    }
+
+    /// What all the versions of the row have in common.
+    pub fn key(&self, table: &Table) -> Fingerprint {
+        fingerprint(&values_in(&table.primary_key, self.latest()))
     }
 }
 
@@ -64,7 +79,7 @@ pub async fn rows(snapshot: Snapshot<'_>, condition: Condition, id: Option<usize
             for version in std::mem::take(&mut gone) {
                 let mut later = later.get(&values_in(columns, &version.row)).into_iter().flatten();
                 match later.find(|later| later.until.is_none() && Some(later.since) >= version.until) {
-                    Some(present) => all.push(&Stored { state: State::Became(present.row.clone()), version })?,
+                    Some(present) => all.push(&Stored { state: State::Became(present.clone()), version })?,
                     None => gone.push(version),
                 }
             }

@@ -1,13 +1,14 @@
 //! The part of the table that a file speaks for: the rows of its days that have its owner and its mapping's constants.
 
 use super::{
-    overlap,
-    snapshot::{RowVersion, Snapshot},
+    likeness::is_blank,
+    overlap::{self, Stored},
+    scratch::Run,
     source::Source,
 };
 use crate::reader::{self, column_at};
 use anyhow::{Result, ensure};
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{collections::BTreeSet, io, ops::RangeInclusive, path::Path};
 use troth_model::{Comparison, Condition, Table, Value};
 
 /// A condition names no more of a file's times than this.
@@ -59,6 +60,25 @@ impl<'a> Period<'a> {
         self.constants.iter().all(|(place, value)| row[*place] == *value)
     }
 
+    /// The same, but a mapping that lacked some of them will do.
+    pub fn may_have_constants(&self, row: &[Value]) -> bool {
+        let columns = self.table.declared();
+        self.constants.iter().all(|(place, value)| row[*place] == *value || is_blank(&columns[*place], &row[*place]))
+    }
+
+    /// Whether another mapping of the account may have written the row, since it has the constants or the label.
+    pub fn may_be_own(&self, row: &[Value]) -> bool {
+        self.may_have_constants(row)
+            || self
+                .source
+                .by_values()
+                .is_some_and(|it| it.has_made(row) || it.has_made_with_other_columns(self.table, row))
+    }
+
+    pub fn with_any_constants(&self) -> Self {
+        Self { constants: Vec::new(), ..self.clone() }
+    }
+
     /// Selects those of the `rows` that have the owner and the constants.
     pub fn among(&self, rows: Condition) -> Condition {
         let constants = self.constants.iter().map(|(place, value)| Condition::equal(column_at(*place), value.clone()));
@@ -99,18 +119,24 @@ impl<'a> Period<'a> {
         Some(row[self.source.time_place?].cell().int()? - midnight.cell().int()?)
     }
 
-    /// The oldest of the `rows` whose id was made under the mapping's label.
-    pub async fn oldest_own(&self, snapshot: Snapshot<'_>, rows: Condition) -> Result<Option<RowVersion>> {
-        let mut oldest = None::<RowVersion>;
-        let visit = |version: RowVersion| {
-            let is_own =
-                || self.source.by_values().is_some_and(|formula| !formula.own_ids(&[&version.row], 0).is_empty());
-            if oldest.as_ref().is_none_or(|oldest| version.since < oldest.since) && is_own() {
-                oldest = Some(version);
-            }
+    /// For each of some equal `rows`, whether its constants and its id prove it to be the account's. The file has so many
+    /// such `lines`.
+    pub fn are_own(&self, rows: &[Stored], lines: usize) -> Vec<bool> {
+        let all = Vec::from_iter(rows.iter().map(|stored| &stored.version.row[..]));
+        let formula = self.source.by_values().filter(|_| all.first().is_some_and(|row| self.has_constants(row)));
+        let ids = formula.map(|formula| (formula.place, formula.own_ids(&all, lines)));
+        all.iter().map(|row| ids.as_ref().is_some_and(|(id, ids)| ids.contains(&row[*id]))).collect()
+    }
+
+    /// Visits each of the `rows` with that verdict. Scratch files are made in `dir`.
+    pub fn for_each_row(&self, rows: &Run<Stored>, dir: &Path, mut visit: impl FnMut(Stored, bool)) -> io::Result<()> {
+        let Self { table, source, .. } = *self;
+        if rows.items().next().is_none() {
+            return Ok(());
+        }
+        overlap::for_each_set(table, &source.compared_places, (rows, &source.lines), dir, |rows, lines| {
+            self.are_own(&rows, lines.len()).into_iter().zip(rows).for_each(|(is_own, stored)| visit(stored, is_own));
             Ok(())
-        };
-        snapshot.for_each_version(rows, visit).await?;
-        Ok(oldest)
+        })
     }
 }

@@ -8,9 +8,12 @@ mod tests;
 use super::{
     groups::{Gathered, Group, Size},
     migration::SettledLines,
+    scratch::Items,
+    source::Line,
     window::{ENVELOPE_BYTES, TRANSACTION_OVERHEAD},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::{collections::HashMap, io};
 use troth_model::{Height, Version};
 
 /// Only a batch of a single group may be larger. So many of Openhand's payments stay within the limit on work.
@@ -122,6 +125,24 @@ impl Progress {
     pub fn abandon_plan(&mut self) -> Vec<Batch> {
         (self.last_group, self.bad, self.last_commit) = (0, 0, None);
         std::mem::take(&mut self.batches).into_iter().filter(|batch| batch.signed.is_some()).collect()
+    }
+
+    /// Takes the rows of the unsettled batches from the plan's `lines` again, since the table may have gained a column.
+    pub fn renew_rows(&mut self, lines: Items<Line>) -> io::Result<()> {
+        let groups = self.batches.iter_mut().flat_map(|batch| &mut batch.groups);
+        let rows = groups.flat_map(|Group { lines, rows }| lines.iter().copied().zip(rows));
+        let mut rows = HashMap::<_, _>::from_iter(rows);
+        for line in lines {
+            if rows.is_empty() {
+                break;
+            }
+            if let Line { number, row: Ok(row), .. } = line?
+                && let Some(stored) = rows.remove(&number)
+            {
+                *stored = row;
+            }
+        }
+        Ok(())
     }
 
     pub fn wants_more(&self) -> bool {

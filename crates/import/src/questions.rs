@@ -1,10 +1,10 @@
 //! What an import must ask before it follows a comparison, and the user's answers.
 
 use super::{
-    closings::Opening,
+    opening::Opening,
     overlap::Stored,
     period::Period,
-    reconcile::Findings,
+    reconcile::{COPIES_MIN, Findings},
     scratch::Run,
     snapshot::end_of,
     source::{Line, Source},
@@ -45,10 +45,10 @@ pub struct Answers {
     /// Add every line, even one that equals a stored row, since the file goes on where another ended
     #[arg(long, value_name = "PLAN", help_heading = HEADING)]
     pub add_all: Option<PlanId>,
-    /// Whether the rows of the statement's days that have another label or mapping are of the same account [default: ask]
+    /// Whether rows of the statement's days that another mapping or staff have written are of the same account [default: ask]
     #[arg(long, value_enum, value_name = "WHICH", help_heading = HEADING)]
     pub account: Option<Answer>,
-    /// Whether a line is the stored row that has its values, but another reference or none [default: ask if in doubt]
+    /// Whether a line is the stored row that has its values, but another reference, or none, or was edited [default: ask if in doubt]
     #[arg(long, value_enum, value_name = "WHICH")]
     pub equal_rows: Option<Answer>,
     /// Whether a line with the key or reference 7 is the stored row with 007, or the reverse [default: ask]
@@ -93,10 +93,12 @@ impl Answers {
     /// Holds the file to `--total`, and refuses an answer that was given for another.
     pub fn check_file(&self, source: &Source) -> Result<()> {
         if let Some(stated) = self.total {
-            let found = source.figures.total.context("--total needs a column of amounts, and none is imported")?;
+            let totals = &source.figures.totals;
+            let found = *totals.first().context("--total needs a column of amounts, and none is imported")?;
+            let is_met = totals.contains(&stated);
             let [stated, found] = [stated, found].map(balances::shown);
             ensure!(
-                stated == found,
+                is_met,
                 "the amounts add up to {found}, but --total is {stated}. The file may be cut off, or hold a row of totals, \
                  or have lost an amount or a sign"
             );
@@ -113,7 +115,7 @@ impl Answers {
     /// Fails if nothing would show that the statement is cut or misread.
     pub fn check_control(&self, Source { figures, options, .. }: &Source) -> Result<()> {
         ensure!(
-            figures.has_balances || figures.total.is_none() || self.total.is_some() || options.unchecked,
+            figures.has_balances || figures.totals.is_empty() || self.total.is_some() || options.unchecked,
             "the statement has no running balance, so nothing shows that it is whole. Give --total with the bank's own \
              sum of money in less money out, or --balance with the name of its column of balances, or --unchecked to do \
              without"
@@ -144,6 +146,14 @@ impl Answers {
                 describe(period, stored.latest())
             );
         }
+        if let (Some((line, stored)), None) = (&findings.like_edited, self.equal_rows) {
+            bail!(
+                "line {line} equals the row ({}), but only since staff have edited that row, whose own line is of \
+                 another day. Give --equal-rows same if the line is that one, corrected, or --equal-rows new if it is a \
+                 further one",
+                describe(period, stored.latest())
+            );
+        }
         let is_current = |height: &Height| *height <= case.height && findings.last_change <= end_of(*height);
         let differs = matches!(case.opening, Opening::Differs { .. });
         let is_answered =
@@ -170,6 +180,11 @@ impl Answers {
             text.push(format!(
                 "  --replace {plan}  if the file is right: the missing rows are withdrawn, and the new lines added"
             ));
+        }
+        if findings.foreign.iter().any(|it| it.line.is_some()) && self.account.is_none() {
+            text.push(
+                "  --account same  if staff or another mapping have already entered some of the new lines".into(),
+            );
         }
         text.push(format!("  --add {plan}  to add the new lines, and leave every stored row as it is"));
         if findings.days.values().any(|day| day.first_unsure.is_some()) && case.began.is_none_or(|it| it == plan.height)
@@ -224,14 +239,21 @@ impl Case<'_> {
             findings.days.iter().filter(|(day, _)| is_complete(day)).find_map(|(_, day)| day.first_added)
         {
             doubts.push(format!("line {line} is new on a day that was already complete"));
+        } else if let Some(line) = findings.returning.filter(|_| !held.is_empty() && !self.is_finished) {
+            doubts
+                .push(format!("line {line} equals a row that has been withdrawn, so the file may be an older export"));
         } else if self.is_finished && findings.added > 0 {
             doubts.push(
                 "an earlier run imported this file, and some of its rows have since been deleted or changed".into(),
             );
         }
-        if let [day] = held[..]
-            && let Some(line) =
-                findings.days[&day].first_unsure.filter(|_| !source.figures.has_balances && [start, end].contains(&day))
+        // A balance tells only if it can be held to an earlier one. Otherwise several different lines must.
+        let may_be_rest = |day| {
+            !source.figures.has_balances && [start, end, None].contains(day)
+                || self.opening == Opening::Unknown && *day == start && findings.days[day].kinds_kept < COPIES_MIN
+        };
+        if let [day] = &held[..]
+            && let Some(line) = findings.days[day].first_unsure.filter(|_| may_be_rest(day))
         {
             doubts.push(format!(
                 "line {line} equals a stored row, but the overlap is just one day, so it may be a further one"

@@ -6,10 +6,13 @@
 #[cfg(test)]
 mod against_postgres;
 pub mod balances;
+mod chain;
 mod compact_times;
 mod counters;
 mod csv;
 mod currency_columns;
+mod dates;
+mod directions;
 mod doubts;
 mod field;
 mod filter;
@@ -44,8 +47,9 @@ pub use spellings::Style;
 pub use time::{day_of, local_seconds, start_of_day};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use balances::{Balances, Figures};
+use balances::{Balances, Figures, Skipped};
 use currency_columns::CurrencyColumns;
+use dates::Dates;
 use field::Field;
 use header_signs::Zones;
 use ids::Ids;
@@ -54,14 +58,18 @@ use layout::Layout;
 use line_list::LineList;
 use options::Action;
 use record::Record;
-use std::{io::Read, mem, path::Path};
+use std::{io::Read, mem, ops::RangeInclusive, path::Path};
 use totals::Tally;
 use troth_model::{Catalogue, ColumnId, RuleKind, Table, TableId, Value, system};
 use truncation::Endings;
 
+const OUTLYING_ROWS_MAX: usize = 1024;
+
 pub struct Rows<'a> {
     input: Input<'a>,
     layout: Layout<'a>,
+    /// Reads the lines that are not imported, so that they leave no trace in the other's checks.
+    spare_layout: Layout<'a>,
     ids: Option<Ids>,
     table: &'a Table,
     mapping: &'a Mapping,
@@ -80,8 +88,12 @@ pub struct Rows<'a> {
     currency_columns: CurrencyColumns,
     zones: Zones,
     balances: Balances,
-    /// The place of the first time that the file gives. A line is of that day.
-    pub time_place: Option<usize>,
+    pub dates: Dates<'a>,
+    /// Whether lines may have no keys, and so be found in the table by their values and days.
+    needs_dates: bool,
+    /// The rows that a statement's filters have left out, while they lie outside the days of the others.
+    pub outlying_rows: Vec<(i64, Vec<Value>)>,
+    days: Option<RangeInclusive<i64>>,
     /// The file has the table's own columns, and its writer does not quote everything, so quotes around a blank are meant.
     may_have_blank_rows: bool,
     quoted_empty_lines: LineList,
@@ -142,9 +154,9 @@ impl<'a> Rows<'a> {
         let layout = Layout::bind(&input, table, mapping).with_context(in_header)?;
         let formula = IdFormula::new(&layout, table, mapping)?;
         let ids = formula.map(|formula| Ids::new(formula, &layout, &input.header, dir)).transpose()?;
-        let time = layout.fields.iter().filter(|field| field.column.kind.is_time() && !field.is_constant());
-        let time_place = time.map(|field| field.place).min();
-        let is_statement = time_place.is_some() && ids.as_ref().is_some_and(|ids| !ids.formula.has_reference());
+        let dates = Dates::new(&layout, options)?;
+        let has_optional_key = (0..input.header.len()).any(|source| layout.is_optional_key(source, table));
+        let is_statement = dates.place.is_some() && ids.as_ref().is_some_and(|ids| !ids.formula.has_reference());
         let mut read_places = Vec::from_iter(layout.fields.iter().map(|field| field.place));
         read_places.sort_unstable();
         let row = Vec::from_iter(table.declared().iter().map(|column| column.default.clone()));
@@ -155,7 +167,11 @@ impl<'a> Rows<'a> {
             currency_columns: CurrencyColumns::new(&input.header),
             zones: Zones::new(layout::names_in(&input.header), &layout, mapping),
             balances: Balances::new(&layout::names_in(&input.header), &layout, options, is_statement)?,
-            time_place,
+            spare_layout: Layout::bind(&input, table, mapping)?,
+            dates,
+            needs_dates: is_statement || ids.is_none() && has_optional_key && !mapping.columns.is_empty(),
+            outlying_rows: Vec::new(),
+            days: None,
             may_have_blank_rows: mapping.columns.is_empty() && !input.header.has_quotes,
             quoted_empty_lines: LineList::default(),
             input,
@@ -181,7 +197,7 @@ impl<'a> Rows<'a> {
         while self.next_record()? {
             let read = self.read_row();
             if read.is_err() {
-                self.pass_over();
+                self.pass_over(Skipped::Bad);
             }
             match read {
                 Ok(false) => continue,
@@ -265,9 +281,19 @@ impl<'a> Rows<'a> {
         self.layout.fields.iter().filter(|field| field.is_constant()).map(|field| field.place).collect()
     }
 
-    /// The places of the columns that hold money.
-    pub fn money_places(&self) -> Vec<usize> {
-        self.layout.money_fields.iter().map(|&n| self.layout.fields[n].place).collect()
+    /// The place of the amount that moves the balance.
+    pub fn amount_place(&self) -> Option<usize> {
+        self.layout.money_fields.first().map(|&n| self.layout.fields[n].place)
+    }
+
+    /// The places of the numbers that the file gives, but for those that name rows.
+    pub fn number_places(&self) -> Vec<usize> {
+        let fields = self.layout.fields.iter().filter(|field| field.holds_amounts());
+        fields.map(|field| field.place).filter(|&place| !is_identifier(self.table, place)).collect()
+    }
+
+    pub fn is_statement(&self) -> bool {
+        self.dates.place.is_some() && self.formula().is_some_and(|formula| !formula.has_reference())
     }
 
     /// Call it after the last row. It refuses the file for a doubt that only a whole column raises.
@@ -284,7 +310,7 @@ impl<'a> Rows<'a> {
         if self.totals_action() != Some(Action::Keep) {
             self.tally.check_ends()?;
         }
-        self.balances.check()
+        Ok(Figures { has_other_lines: self.mapping.has_filters(), ..self.balances.check(&self.layout.fields)? })
     }
 
     /// Tells what has been passed over so far.
@@ -334,23 +360,37 @@ impl<'a> Rows<'a> {
     /// Returns false if the record is left out.
     fn read_row(&mut self) -> Result<bool> {
         self.tally.advance(&self.record, matches!(self.next.1, Ok(true)).then_some(&self.next.0));
-        let is_wanted = self.is_wanted();
-        if matches!(is_wanted, Ok(false)) {
-            self.pass_over();
+        let filtered = self.filter();
+        if let Ok(Some(why)) = filtered {
+            let outlying =
+                self.pass_over(why).filter(|(day, _)| !self.days.as_ref().is_some_and(|it| it.contains(day)));
+            if self.is_statement() && self.outlying_rows.len() < OUTLYING_ROWS_MAX {
+                self.outlying_rows.extend(outlying);
+            }
             self.lines_left_out += 1;
             return Ok(false);
         }
-        let read = is_wanted
+        let read = filtered
             .and(self.layout.read(&self.record, &mut self.row))
             .and_then(|()| self.ids.iter().try_for_each(|ids| ids.check(&self.record)));
         let is_last = matches!(self.next.1, Ok(false));
         let verdict = self.tally.judge(&self.layout.fields, &self.record, read.is_ok(), is_last);
         if verdict.is_left_out(self.totals_action())? {
             self.tally.skip_totals(&self.layout.fields);
+            self.balances.pass_over(&self.layout.fields, &self.record, Skipped::Totals, None);
             self.lines_of_totals.push(self.record.line);
             return Ok(false);
         }
         read?;
+        self.dates.see(&self.row, &self.mapping.options);
+        if let Some(place) = self.dates.place.filter(|_| self.needs_dates) {
+            let column = &self.table.declared()[place];
+            ensure!(
+                !column.is_placeholder(self.row[place].cell()),
+                "column {}: the date is blank, and a line that is dated by its import could not be found again; fill it in",
+                column.name
+            );
+        }
         self.layout.check_merged(&self.record, self.table)?;
         if !self.mapping.options.verbatim {
             self.endings.check(&self.layout.fields, &self.record)?;
@@ -363,35 +403,45 @@ impl<'a> Rows<'a> {
                 self.mapping.options.repeats,
             )?
         {
-            self.pass_over();
+            self.pass_over(Skipped::Unwanted);
             self.repeated_lines.push(self.record.line);
             return Ok(false);
         }
         Ok(true)
     }
 
-    /// Takes note of a line that is no row, and no row of totals.
-    fn pass_over(&mut self) {
+    /// Takes note of a line that is no row, and no row of totals. Returns its day and its values, if they can be read.
+    fn pass_over(&mut self, why: Skipped) -> Option<(i64, Vec<Value>)> {
         self.tally.pass_over(&self.layout.fields, &self.record);
-        self.balances.pass_over();
+        let mut row = Vec::from_iter(self.table.declared().iter().map(|column| column.default.clone()));
+        let is_sound = self.is_statement() && self.spare_layout.read(&self.record, &mut row).is_ok();
+        let day = self.day_of(&row);
+        self.balances.pass_over(&self.layout.fields, &self.record, why, day);
+        day.zip(is_sound.then_some(row))
+    }
+
+    fn day_of(&self, row: &[Value]) -> Option<i64> {
+        self.dates
+            .place
+            .and_then(|place| day_of(&row[place], &self.table.declared()[place].kind, &self.mapping.options))
     }
 
     fn totals_action(&self) -> Option<Action> {
         self.mapping.options.totals.or(self.mapping.options.verbatim.then_some(Action::Keep))
     }
 
-    /// Whether the mapping's filters admit the record.
-    fn is_wanted(&mut self) -> Result<bool> {
+    /// Which of the mapping's filters leaves the record out, if any.
+    fn filter(&mut self) -> Result<Option<Skipped>> {
         // A footer that the mapping leaves out may have fewer fields than the header.
         let can_be_matched = self.record.flaw.is_none() && self.record.len() <= self.input.width;
         if can_be_matched {
             self.layout.show_filters(&self.record);
             if self.layout.is_excepted(&self.record)? {
-                return Ok(false);
+                return Ok(Some(Skipped::Excepted));
             }
         }
         self.check_shape()?;
-        self.layout.admits(&self.record)
+        Ok((!self.layout.admits(&self.record)?).then_some(Skipped::Unwanted))
     }
 
     fn check_shape(&self) -> Result<()> {
@@ -411,8 +461,13 @@ impl<'a> Rows<'a> {
         self.endings.see(&self.layout.fields, &self.record);
         self.currency_columns.see(&self.record);
         self.zones.see(&self.record);
-        let day = |place: usize| day_of(&self.row[place], &self.table.declared()[place].kind, &self.mapping.options);
-        self.balances.add(&self.layout.fields, &self.record, self.time_place.and_then(day));
+        let day = self.day_of(&self.row);
+        self.balances.add(&self.layout.fields, &self.record, &self.row, day);
+        if let Some(day) = day.filter(|day| !self.days.as_ref().is_some_and(|days| days.contains(day))) {
+            let days = self.days.take().map_or(day..=day, |days| day.min(*days.start())..=day.max(*days.end()));
+            self.outlying_rows.retain(|(day, _)| !days.contains(day));
+            self.days = Some(days);
+        }
         self.flaw = None;
         Ok(())
     }

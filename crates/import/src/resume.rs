@@ -3,6 +3,7 @@
 use super::{
     Import,
     compare::Compared,
+    opening::Opening,
     other_plan,
     plan::Plan,
     progress::Progress,
@@ -123,12 +124,13 @@ impl Import<'_> {
                 progress.imported += added;
                 continue;
             }
+            progress.renew_rows(plan.lines.items())?;
             self.bar.reset();
             self.bar.set_length(source.last_line);
             self.bar.set_message("sending");
             let sent = sender.send_all(plan.groups()?, progress, record).await;
             if sent.is_err() || !sender.is_overtaken.get() {
-                let Some(Compared { period, closings, .. }) =
+                let Some(Compared { period, findings, closings, .. }) =
                     compared.filter(|_| sent.is_ok() && source.is_statement())
                 else {
                     return Ok(sent);
@@ -139,7 +141,10 @@ impl Import<'_> {
                     let checked = self.compare(source, snapshot, began, false).await;
                     checked.context("the file was imported, but others have meanwhile written rows of its account")?;
                 }
-                let closings = closings.filter(|_| progress.bad == 0);
+                if progress.bad > 0 {
+                    return Ok(Ok(()));
+                }
+                self.prove(snapshot, &period, &findings.excused).await?;
                 return Ok(closings.map_or(Ok(()), |closings| closings.revise(&period, snapshot.height)));
             }
         }
@@ -153,11 +158,18 @@ impl Import<'_> {
             }
             None => {}
         }
-        if let Some(count) = compared.map(|it| it.findings.believed).filter(|&count| count > 0) {
-            self.note(&format!(
-                "New, but equal to rows with other references or labels: {}.",
-                show::count(count, "line")
-            ));
+        let Some(Compared { findings, opening, .. }) = compared else { return };
+        let alike = findings.foreign.iter().filter(|it| it.line.is_some()).count() as u64;
+        let counts = [
+            (findings.believed, "New, but equal to rows with other references or labels"),
+            (alike, "New, but with the days and amounts of other accounts' rows"),
+            (findings.incomplete, "Kept, although their rows lack some of their values"),
+        ];
+        for (count, what) in counts.into_iter().filter(|(count, _)| *count > 0) {
+            self.note(&format!("{what}: {}.", show::count(count, "line")));
+        }
+        if *opening == Opening::Unknown && source.is_statement() && source.figures.has_balances {
+            self.note("The opening balance could not be checked against an earlier statement.");
         }
     }
 

@@ -46,7 +46,12 @@ pub struct Source {
     pub compared_places: Vec<usize>,
     /// Those that have the mapping's own value in every row.
     pub constant_places: Vec<usize>,
-    pub money_places: Vec<usize>,
+    /// That of the amount which moves the balance.
+    pub amount_place: Option<usize>,
+    /// Those of the numbers that the file gives, any of which a reversal may have to negate.
+    pub number_places: Vec<usize>,
+    /// The lines outside a statement's days that its mapping leaves out, as one that has changed to Returned.
+    pub outlying_rows: Vec<Vec<Value>>,
     /// That of the time by which a line is of a day.
     pub time_place: Option<usize>,
     pub figures: Figures,
@@ -197,11 +202,20 @@ impl Source {
                 misread.push(&line(Ok(row), rows.origin().cloned())).with_context(cannot_copy)?;
             }
         };
+        if rows.is_statement()
+            && let Some(column) = rows.dates.other_choice()?
+        {
+            let mut mapping = mapping.clone();
+            mapping.options.dated_by = Some(column.into());
+            return Self::read(input, table, &mapping, dir, bar);
+        }
         let figures = rows.check_columns()?;
-        let money_places = rows.money_places();
-        let time_place = rows.time_place.filter(|place| compared_places.contains(place));
+        let (amount_place, number_places) = (rows.amount_place(), rows.number_places());
+        let outlying_rows = Vec::from_iter(rows.outlying_rows.drain(..).map(|(_, row)| row));
+        let time_place = rows.dates.place.filter(|place| compared_places.contains(place));
         let last_line = rows.line();
-        let notes = rows.notes();
+        let mut notes = rows.notes();
+        notes.extend(figures.gap.map(|line| format!("The running balance could not be checked across line {line}.")));
         let (formula, sheets) = (rows.formula().cloned(), rows.sheets().to_vec());
         let digest = fingerprint(&(sum, unreadable_lines, formula.as_ref().map(|formula| &formula.label)));
         drop(rows);
@@ -216,7 +230,9 @@ impl Source {
             filled_places,
             compared_places,
             constant_places,
-            money_places,
+            amount_place,
+            number_places,
+            outlying_rows,
             time_place,
             figures,
             options: mapping.options.clone(),

@@ -13,10 +13,13 @@ use super::{
     snapshot::{RowVersion, Snapshot, holding_any, values_in},
     source::Line,
 };
-use crate::reader::{self, IdFormula, SPARE_OCCURRENCES, column_at, place};
+use crate::reader::{self, IdFormula, SPARE_OCCURRENCES, column_at, meaning::Fingerprint, place};
 use anyhow::{Context, Result, bail};
 use itertools::Itertools;
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+};
 use troth_model::{Cell, ColumnId, Condition, RuleKind, Statement, Table, TableId, Timestamp, Value};
 
 /// A transaction ends with the day on which it has reached half of this, or else when it is full.
@@ -46,7 +49,7 @@ impl<'a> Reversals<'a> {
             _ => None,
         });
         let is_closed = link.is_some() || table.rules.iter().any(|rule| matches!(rule.kind, RuleKind::NoDelete));
-        let formula = source.by_values().filter(|_| is_closed && !source.money_places.is_empty())?;
+        let formula = source.by_values().filter(|_| is_closed && source.amount_place.is_some())?;
         Some(Self { formula, link: link.unwrap_or_default() })
     }
 
@@ -71,11 +74,19 @@ impl<'a> Reversals<'a> {
         snapshot.for_each_version(period.among(sought), visit).await?;
         let redated = self.redated(snapshot, period, reversals.values().filter(|_| link.is_some()), &rows).await?;
         let mut marked = Spool::new(dir)?;
-        let is_entry = |stored: &Stored| link.is_none_or(|(link, _)| stored.latest()[link] == Value::Null);
+        let unlinked = reversals.values().filter(|_| link.is_none()).map(|it| self.formula.reversal_id(&it.row));
+        let unlinked = HashSet::<_>::from_iter(unlinked);
+        let is_entry = |stored: &Stored| match link {
+            Some((link, _)) => stored.latest()[link] == Value::Null,
+            None => !unlinked.contains(&stored.latest()[id]),
+        };
+        let (mut reversed, found) = (Vec::new(), HashSet::from_iter(redated.iter().map(|it| it.key(period.table))));
         for stored in rows.items().filter_ok(is_entry).chain(redated.into_iter().map(Ok)) {
             let mut stored = stored?;
             let own_id = self.formula.reversal_id(stored.latest());
-            match reversals.get(link.map_or(&own_id, |(_, parent)| &stored.latest()[parent])) {
+            let reversal = reversals.get(link.map_or(&own_id, |(_, parent)| &stored.latest()[parent]));
+            reversed.extend(reversal.map(|reversal| (stored.version.row.clone(), reversal)));
+            match reversal {
                 Some(reversal) if reversal.row[id] == own_id => {
                     (stored.state, stored.version.until) = (State::Gone, Some(reversal.since));
                 }
@@ -84,7 +95,52 @@ impl<'a> Reversals<'a> {
             }
             marked.push(&stored)?;
         }
+        for stored in self.reentered(snapshot, period, &reversed, &found).await? {
+            if link.is_some_and(|(_, parent)| !reversals.contains_key(&stored.latest()[parent])) {
+                marked.push(&stored)?;
+            }
+        }
         Ok(marked.end_run()?)
+    }
+
+    /// The rows that staff or another mapping may have entered in place of the `reversed` entries, on the later days of their
+    /// reversals. Each is given its entry's time. It leaves out the corrections that were `found` by their ids.
+    async fn reentered(
+        &self,
+        snapshot: Snapshot<'_>,
+        period: &Period<'_>,
+        reversed: &[(Vec<Value>, &RowVersion)],
+        found: &HashSet<Fingerprint>,
+    ) -> Result<Vec<Stored>> {
+        let Period { table, source, .. } = *period;
+        let Some((time, &(link, _))) = source.time_place.zip(self.link.first()) else { return Ok(Vec::new()) };
+        let later = reversed.iter().filter_map(|(entry, reversal)| {
+            let day = source.day_of(table, &reversal.row).filter(|&day| Some(day) > source.day_of(table, entry))?;
+            Some((day, (entry, reversal.since)))
+        });
+        let mut rows = Vec::new();
+        for (day, entries) in later.into_group_map() {
+            let entries =
+                Vec::from_iter(entries.into_iter().unique_by(|(it, since)| (source.day_of(table, it), *since)));
+            let visit = |version: RowVersion| {
+                let present = Stored { state: State::Present, version };
+                let (is_found, version) = (found.contains(&present.key(table)), present.version);
+                if version.until.is_none() && !is_found && !self.formula.has_made(&version.row) {
+                    // An import's correction is written with its reversal, and belongs to no other.
+                    let is_paired = entries.iter().any(|(_, since)| *since == version.since);
+                    let may_be_replaced = |since: i128| since == version.since || !is_paired && since < version.since;
+                    rows.extend(entries.iter().filter(|(_, since)| may_be_replaced(*since)).map(|(entry, _)| {
+                        let mut redated = version.clone();
+                        redated.row[time] = entry[time].clone();
+                        Stored { state: State::Became(version.clone()), version: redated }
+                    }));
+                }
+                Ok(())
+            };
+            let sought = Condition::And(vec![period.during(&(day..=day)), Condition::IsNull(link)]);
+            snapshot.for_each_version(period.among(sought), visit).await?;
+        }
+        Ok(rows)
     }
 
     /// Such a correction was written together with a reversal. It has its line's time of day, and the id that was made
@@ -130,9 +186,9 @@ impl<'a> Reversals<'a> {
                 let series = self.formula.present_series(&[], &row);
                 let occurrences = count + equal_rows.get(&series.contents).unwrap_or(&0) + SPARE_OCCURRENCES;
                 for mut version in (0..occurrences as u64).filter_map(|n| by_id.remove(&self.formula.nth(&series, n))) {
-                    let booked = version.row.clone();
+                    let booked = version.clone();
                     version.row[time] = row[time].clone();
-                    found.extend((version.row != booked).then_some(Stored { state: State::Became(booked), version }));
+                    found.extend((version != booked).then_some(Stored { state: State::Became(booked), version }));
                 }
                 if by_id.is_empty() {
                     break;
@@ -142,14 +198,14 @@ impl<'a> Reversals<'a> {
         Ok(found)
     }
 
-    fn reversal(&self, period: &Period, entry: &[Value]) -> Vec<Value> {
+    fn reversal(&self, period: &Period, negated: &[usize], entry: &[Value]) -> Vec<Value> {
         let mut row = entry.to_vec();
         for (n, column) in period.table.declared().iter().enumerate().filter(|(_, it)| it.has_generated_default()) {
             if !period.source.filled_places.contains(&n) {
                 row[n] = column.default.clone();
             }
         }
-        for &n in &period.source.money_places {
+        for &n in negated {
             row[n] = entry[n].cell().int().map_or(Value::Null, |amount| amount.saturating_neg().into());
         }
         self.link.iter().for_each(|&(column, parent)| row[place(column)] = entry[place(parent)].clone());
@@ -168,6 +224,7 @@ pub async fn replace(
 ) -> Result<[u64; 2]> {
     let Period { table, source, .. } = *period;
     let reversals = Reversals::of(sender.table, period);
+    let negated = reversals.as_ref().map_or(Ok(Vec::new()), |_| negated_places(period))?;
     let last_day = missing.iter().map(|stored| source.day_of(table, &stored.version.row)).max().flatten();
     let mut changes = Vec::new();
     for (count, line) in lines.items().enumerate() {
@@ -208,7 +265,7 @@ pub async fn replace(
         for (_, own, present) in &chunk {
             let mut row = match (present, &reversals) {
                 (None, _) => own.clone(),
-                (Some(entry), Some(reversals)) => reversals.reversal(period, entry),
+                (Some(entry), Some(reversals)) => reversals.reversal(period, &negated, entry),
                 (Some(row), None) => {
                     let condition = holding_any(&table.primary_key, [values_in(&table.primary_key, row)]);
                     statements.push(Statement::Delete { table: sender.table, condition });
@@ -242,6 +299,25 @@ pub async fn replace(
         }
     }
     Ok(done)
+}
+
+/// Those of the columns that a reversal negates. No type tells a fee from an exchange rate.
+fn negated_places(&Period { table, source, .. }: &Period) -> Result<Vec<usize>> {
+    let place_of = |name: &String| {
+        let number = table.visible_columns().find(|(_, column)| column.name == *name && column.kind.is_number());
+        number.map(|(id, _)| place(id)).with_context(|| format!("--negate names {name}, which is no column of numbers"))
+    };
+    match (&source.options.negate[..], &source.number_places[..]) {
+        ([], [_]) => Ok(source.number_places.clone()),
+        ([], places) => bail!(
+            "nothing was withdrawn, since the mapping fills several numbers: {}. Give --negate for each that a reversal \
+             must negate, such as an amount or a fee but not a rate, or put a line such as negate = [{:?}] at the top of \
+             the mapping",
+            places.iter().map(|&n| &table.declared()[n].name).join(", "),
+            table.declared()[source.amount_place.unwrap_or_default()].name
+        ),
+        (names, _) => names.iter().unique().map(place_of).collect(),
+    }
 }
 
 /// The line's time of day on this day, or on the day before if the table takes no time in the future.

@@ -1,14 +1,23 @@
 //! Holds a file to its running balance, and adds up its amounts.
 //!
 //! A line that is lost, doubled or misread breaks the balance, whatever the cause: a total that was taken for a gift, a
-//! formula that was never computed, or a sign that only a cell's format showed.
+//! formula that was never computed, or a sign that only a cell's format showed. Lines that are not imported take part too.
 
-use super::{Options, field::Field, layout::Layout, number::Numbers, record::Record, record::is_alike};
+use super::{
+    Options,
+    chain::{Chain, Entry, Trust},
+    directions::{Direction, Movement, Signs},
+    field::Field,
+    layout::Layout,
+    number::Numbers,
+    record::{Record, is_alike},
+    totals,
+};
 use anyhow::{Result, bail};
 use itertools::{Itertools, iproduct};
 use regex::Regex;
 use std::{collections::BTreeMap, sync::LazyLock};
-use troth_model::Decimal;
+use troth_model::{Decimal, Value};
 
 /// An amount as the file writes it, in billionths.
 pub type Money = i128;
@@ -21,11 +30,27 @@ static HEADING: LazyLock<Regex> = LazyLock::new(|| {
 /// What a file's amounts come to.
 #[derive(Default)]
 pub struct Figures {
-    /// `None` if the file has no column of amounts.
-    pub total: Option<Money>,
+    /// There are several if some amounts may go either way, and none if the file has no column of amounts.
+    pub totals: Vec<Money>,
     pub has_balances: bool,
-    /// The balance before the first day, and after each day. It is unknown if some lines are not imported.
+    /// The balance before the first day, and after each day.
     pub balances: Option<(Money, BTreeMap<i64, Money>)>,
+    /// `None` unless the stored rows tell how they have moved the balance.
+    pub movement: Option<Movement>,
+    /// Whether the balance has also moved by lines that are not imported, or may have in other files.
+    pub has_other_lines: bool,
+    /// A line across which the balance could not be followed.
+    pub gap: Option<u64>,
+}
+
+/// Why a line is not imported.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Skipped {
+    Excepted,
+    /// It fails `[only]`, or repeats an earlier line.
+    Unwanted,
+    Bad,
+    Totals,
 }
 
 pub struct Balances {
@@ -33,6 +58,7 @@ pub struct Balances {
     amount: Option<usize>,
     /// The record's field that holds the balance, with its heading.
     column: Option<(usize, String, Numbers)>,
+    directions: Vec<Direction>,
     chains: Vec<Chain>,
     /// For each day, how many more lines end at each balance than begin there. Lines in any order leave only the day's
     /// opening and closing. `None` once a line has lacked a balance, or had an amount of 0, which would fit anywhere.
@@ -40,23 +66,30 @@ pub struct Balances {
     sums: BTreeMap<Option<i64>, Money>,
     /// Those of the first and the last line.
     days: Option<[Option<i64>; 2]>,
+    /// What stands above the first row, and below the last.
+    margins: [Margin; 2],
     has_balances: bool,
-    has_gap: bool,
+    has_signs: bool,
+    checks_signs: bool,
 }
 
-/// One way in which each balance may follow from the one beside it.
 #[derive(Default)]
-struct Chain {
-    is_newest_first: bool,
-    /// -1 if the balance is a debt. 0 if the amounts have no signs, and another column tells their direction.
-    sign: i128,
-    last: Option<Money>,
-    /// The sum of the amounts since then.
-    pending: Money,
+struct Margin {
+    /// The lines that state an opening or a closing balance, with that.
+    stated: Vec<(u64, Money)>,
+    /// The sum of the left-out lines that have no balance.
+    slack: Money,
+}
+
+/// A way in which the balances follow from the amounts.
+struct Fit<'a> {
     opening: Option<Money>,
-    /// A line with no balance that no newer line has confirmed.
-    unconfirmed: Option<u64>,
-    broken_at: Option<u64>,
+    /// By how much each day has changed the balance.
+    changes: BTreeMap<Option<i64>, Money>,
+    /// -1 if the balance is a debt.
+    sign: i128,
+    direction: Option<(&'a Direction, Signs)>,
+    gap: Option<u64>,
 }
 
 pub fn money(number: Decimal) -> Option<Money> {
@@ -79,31 +112,37 @@ impl Balances {
             bail!("--balance needs a column of amounts, and none is imported");
         }
         let column = source.zip(amount).filter(|_| !options.unchecked);
-        let signs = if layout.fields.iter().any(Field::is_translated) { &[1, -1, 0][..] } else { &[1, -1] };
-        let chain = |(&sign, is_newest_first)| Chain { is_newest_first, sign, ..Chain::default() };
+        let directions = Direction::all(&layout.fields);
+        let ways = [None].into_iter().chain(directions.iter().map(|it| it.stated).enumerate().map(Some));
+        let chain = |(direction, sign, is_newest_first)| Chain::new(is_newest_first, sign, direction);
         Ok(Self {
             amount,
             column: column.map(|(n, field)| (n, names[n].clone(), layout.fields[field].numbers_under(options))),
-            chains: iproduct!(signs, [false, true]).map(chain).collect(),
+            chains: iproduct!(ways, [1, -1], [false, true]).map(chain).collect(),
+            directions,
             loose_ends: Some(BTreeMap::new()),
             sums: BTreeMap::new(),
             days: None,
+            margins: Default::default(),
             has_balances: false,
-            has_gap: false,
+            has_signs: amount.is_some_and(|field| layout.fields[field].sources.len() > 1),
+            checks_signs: is_statement && !options.unchecked,
         })
     }
 
     /// Takes a row, which the `fields` have just read from the record.
-    pub fn add(&mut self, fields: &[Field], record: &Record, day: Option<i64>) {
+    pub fn add(&mut self, fields: &[Field], record: &Record, row: &[Value], day: Option<i64>) {
         let Some(field) = self.amount else { return };
-        let [credit, debit] = fields[field].sides().map(|side| money(side).unwrap_or(0));
-        let amount = credit - debit;
+        let amount = net(fields[field].sides());
         *self.sums.entry(day).or_default() += amount;
         self.days.get_or_insert([day; 2])[1] = day;
+        self.has_signs |= amount < 0;
+        self.margins[1] = Margin::default();
+        let values = Vec::from_iter(self.directions.iter_mut().map(|direction| direction.see(row, amount)));
         let Some((source, _, numbers)) = &mut self.column else { return };
         let balance = numbers.read(record, *source).ok().and_then(|balance| money(balance.number));
         self.has_balances |= balance.is_some();
-        self.chains.iter_mut().for_each(|chain| chain.add(record.line, amount, balance, self.has_gap));
+        self.chains.iter_mut().for_each(|chain| chain.add(Entry { line: record.line, day, amount, balance }, &values));
         let (Some(ends), Some(balance)) = (&mut self.loose_ends, balance.filter(|_| amount != 0)) else {
             return self.loose_ends = None;
         };
@@ -115,10 +154,28 @@ impl Balances {
         }
     }
 
-    /// Takes a line that is not imported, and may have moved the balance by any amount.
-    pub fn pass_over(&mut self) {
-        self.has_gap = true;
-        self.chains.iter_mut().for_each(|chain| (chain.last, chain.unconfirmed) = (None, None));
+    /// Takes a line that is not imported.
+    pub fn pass_over(&mut self, fields: &[Field], record: &Record, why: Skipped, day: Option<i64>) {
+        let (Some(field), Some((source, _, numbers))) = (self.amount, &self.column) else { return };
+        let balance = numbers.clone().read(record, *source).ok().and_then(|balance| money(balance.number));
+        let amount = net(fields[field].peek_sides(record));
+        let margin = &mut self.margins[usize::from(self.days.is_some())];
+        let is_summary = why == Skipped::Totals || why == Skipped::Excepted && totals::has_word_for_total(record);
+        if is_summary && totals::states_balance(record) {
+            margin.stated.extend(balance.map(|balance| (record.line, balance)));
+        }
+        let trust = match why {
+            Skipped::Totals => return,
+            Skipped::Bad => Trust::Unreadable,
+            _ if is_summary => Trust::Optional,
+            _ if !fields[field].can_peek(record) => Trust::Unreadable,
+            Skipped::Excepted => Trust::Binding,
+            Skipped::Unwanted => Trust::Optional,
+        };
+        margin.slack += if balance.is_none() && !is_summary { amount } else { 0 };
+        let day = day.or(self.days.and_then(|[_, last]| last));
+        let entry = Entry { line: record.line, day, amount, balance };
+        self.chains.iter_mut().for_each(|chain| chain.pass_over(entry, trust));
     }
 
     /// The opening balance, if each day's lines lead in some order from the day before's closing to their own.
@@ -131,51 +188,97 @@ impl Balances {
     }
 
     /// Call it after the last line.
-    pub fn check(&self) -> Result<Figures> {
-        let total = self.amount.map(|_| self.sums.values().sum());
+    pub fn check(&self, fields: &[Field]) -> Result<Figures> {
+        let Some(amount) = self.amount.map(|field| &fields[field]) else { return Ok(Figures::default()) };
+        let written = self.directions.iter().find_map(|it| Some((it, it.written_signs()?)));
+        let loses_signs = self.has_signs && amount.drops_sign() && written.is_none();
+        if let Some(direction) = self.directions.first().filter(|_| self.checks_signs && loses_signs) {
+            bail!(
+                "money in and money out would be stored with the same {}, and without their signs; fill that column by \
+                 positive and negative, or give --unchecked if that is meant",
+                direction.name(fields)
+            );
+        }
+        let unsigned = if self.has_signs { &[][..] } else { &self.directions };
+        let totals = match unsigned {
+            [] => vec![self.sums.values().sum()],
+            _ => unsigned.iter().flat_map(|it| it.totals(it.stated)).collect(),
+        };
         let (Some((_, heading, _)), Some([first, last]), true) = (&self.column, self.days, self.has_balances) else {
-            return Ok(Figures { total, ..Figures::default() });
+            return Ok(Figures { totals, ..Figures::default() });
         };
+        let may_be_plain = !unsigned.iter().any(Direction::is_stated);
         let chains = self.chains.iter().filter(|chain| first == last || chain.is_newest_first == (first > last));
-        let flaw = |chain: &Chain| chain.broken_at.or(chain.unconfirmed);
-        let (opening, sign) = match (chains.clone().find(|chain| flaw(chain).is_none()), self.opening_in_any_order()) {
-            (Some(chain), _) => (chain.opening.filter(|_| chain.sign != 0), chain.sign),
-            (None, Some(opening)) => (Some(opening), 1),
-            _ => bail!(
+        let chains = chains.filter(|chain| chain.direction.map_or(may_be_plain, |_| !self.has_signs));
+        let ends = chains.map(|chain| -> Result<Fit, u64> {
+            let reading = chain.end(!self.margins[usize::from(!chain.is_newest_first)].stated.is_empty())?;
+            let edges = chain.edges(&reading);
+            edges.map_or(Ok(()), |edges| self.check_margins(edges))?;
+            let opening = edges.map(|edges| edges[usize::from(chain.is_newest_first)]);
+            let direction = chain.direction.map(|n| (&self.directions[n], reading.signs));
+            Ok(Fit { opening, changes: chain.changes(&reading), sign: chain.sign, direction, gap: reading.gap })
+        });
+        let in_any_order = self.opening_in_any_order().filter(|_| may_be_plain).map(|opening| {
+            self.check_margins([opening, opening + self.sums.values().sum::<Money>()])?;
+            Ok(Fit { opening: Some(opening), changes: self.sums.clone(), sign: 1, direction: None, gap: None })
+        });
+        let (sound, flaws): (Vec<_>, Vec<u64>) = ends.chain(in_any_order).partition_result();
+        let Some(Fit { opening, mut changes, sign, direction, gap }) =
+            sound.into_iter().min_by_key(|it| it.gap.is_some())
+        else {
+            let signs = unsigned.first().map(|it| {
+                format!(
+                    " The amounts have no signs, so all lines of one {} must go the same way; its rule can list those that \
+                     go out, as in outgoing = [\"payment\"].",
+                    it.name(fields)
+                )
+            });
+            bail!(
                 "line {}: the balance under {heading:?} does not follow from the amounts. A line may be missing or \
-                 doubled there, or be a total, or have lost its amount or its sign; mend the file. If that column is no \
+                 doubled there, or be a total, or have lost its amount or its sign; mend the file.{} If that column is no \
                  running balance, give --skip-column {heading:?}",
-                chains.filter_map(flaw).max().unwrap_or(0)
-            ),
+                flaws.into_iter().max().unwrap_or(0),
+                signs.unwrap_or_default()
+            );
         };
-        let balances = opening.filter(|_| !self.has_gap && !self.sums.contains_key(&None)).map(|opening| {
-            let closings = self.sums.iter().scan(opening, |balance, (day, sum)| {
-                *balance += sign * sum;
+        self.sums.keys().for_each(|&day| _ = changes.entry(day).or_default());
+        let balances = opening.filter(|_| !changes.contains_key(&None)).map(|opening| {
+            let closings = changes.iter().scan(opening, |balance, (day, change)| {
+                *balance += change;
                 day.zip(Some(*balance))
             });
             (opening, closings.collect())
         });
-        Ok(Figures { total, has_balances: true, balances })
+        let totals = direction.map_or(totals, |(direction, signs)| direction.totals(signs));
+        let movement = self.movement(fields, amount, sign, direction.or(written.filter(|_| amount.drops_sign())));
+        Ok(Figures { totals, has_balances: true, balances, movement, has_other_lines: false, gap })
+    }
+
+    /// Fails with a line whose opening or closing balance is at neither of the `edges` of the rows.
+    fn check_margins(&self, edges: [Money; 2]) -> Result<(), u64> {
+        let fits = |balance: Money| {
+            let mut margins = edges.iter().zip(&self.margins);
+            margins.any(|(edge, margin)| [0, margin.slack.abs()].contains(&(balance - edge).abs()))
+        };
+        let mut stated = self.margins.iter().flat_map(|margin| &margin.stated);
+        stated.find(|(_, balance)| !fits(*balance)).map_or(Ok(()), |(line, _)| Err(*line))
+    }
+
+    fn movement(
+        &self,
+        fields: &[Field],
+        amount: &Field,
+        sign: i128,
+        direction: Option<(&Direction, Signs)>,
+    ) -> Option<Movement> {
+        let by_sign = fields.iter().find_map(|field| Some((field.place, field.values_by_sign()?)));
+        let signs = direction.map(|(direction, signs)| direction.signs_by_value(signs));
+        let signs = signs.or(by_sign.filter(|_| amount.drops_sign()));
+        (signs.is_some() || !amount.drops_sign() || !self.has_signs).then(|| Movement::new(amount, sign, signs))
     }
 }
 
-impl Chain {
-    fn add(&mut self, line: u64, amount: Money, balance: Option<Money>, follows_gap: bool) {
-        self.pending += if self.is_newest_first { 0 } else { amount };
-        if let Some(balance) = balance {
-            let change = self.last.map(|last| if self.is_newest_first { last - balance } else { balance - last });
-            let fits =
-                |change: Money| change == self.sign * self.pending || self.sign == 0 && change.abs() == self.pending;
-            self.broken_at = self.broken_at.or(change.filter(|&change| !fits(change)).map(|_| line));
-            self.opening = self.opening.or(Some(balance - self.sign * self.pending));
-            (self.last, self.pending) = (Some(balance), 0);
-        }
-        if self.is_newest_first {
-            self.pending += amount;
-            self.opening = self.last.map(|last| last - self.sign * self.pending);
-            self.broken_at = self.broken_at.or((self.last.is_none() && !follows_gap).then_some(line));
-        } else {
-            self.unconfirmed = balance.is_none().then_some(line);
-        }
-    }
+fn net(sides: [Decimal; 2]) -> Money {
+    let [credit, debit] = sides.map(|side| money(side).unwrap_or(0));
+    credit - debit
 }

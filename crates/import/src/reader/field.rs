@@ -12,6 +12,7 @@ use super::{
     time,
 };
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use itertools::Itertools;
 use std::borrow::Cow;
 use troth_model::{Column, Datum, Decimal, Operator, Type, Value};
 
@@ -35,6 +36,8 @@ pub struct Field<'a> {
     fallback: Option<Value>,
     /// In the order of the rule's `translate`.
     translations: Vec<Value>,
+    /// Those of them that the mapping gives to money going out, if it says.
+    outgoing: Option<Vec<Value>>,
     positive: Option<Value>,
     negative: Option<Value>,
     /// What the sources held in the last record, if they hold amounts.
@@ -54,6 +57,13 @@ impl<'a> Field<'a> {
         options: &'a Options,
     ) -> Result<Self> {
         let constant = |text: &Text| constant(&text.0, &column.kind, options);
+        let translations: Vec<_> = rule.translate.values().map(constant).collect::<Result<_>>()?;
+        let outgoing = rule.outgoing.as_ref().map(|texts| texts.iter().map(constant).collect::<Result<Vec<_>>>());
+        let outgoing = outgoing.transpose()?;
+        ensure!(
+            outgoing.iter().flatten().all(|value| translations.contains(value)),
+            "outgoing may list only the values that translate gives"
+        );
         Ok(Self {
             place,
             column,
@@ -67,7 +77,8 @@ impl<'a> Field<'a> {
             options,
             numbers: Numbers::new(&column.kind, rule.multiply, options),
             fallback: rule.value.as_ref().or(rule.default.as_ref()).map(constant).transpose()?,
-            translations: rule.translate.values().map(constant).collect::<Result<_>>()?,
+            translations,
+            outgoing,
             positive: rule.positive.as_ref().map(constant).transpose()?,
             negative: rule.negative.as_ref().map(constant).transpose()?,
             amounts: Vec::new(),
@@ -92,6 +103,38 @@ impl<'a> Field<'a> {
 
     pub fn is_translated(&self) -> bool {
         !self.translations.is_empty()
+    }
+
+    /// Each translated value, with its sign if the mapping lists the outgoing ones, or translates a word such as DEBIT to it.
+    pub fn directions(&self) -> impl Iterator<Item = (Value, Option<i128>)> {
+        let sign_of = |text: &String| match &*text.to_lowercase() {
+            "credit" | "cr" | "in" | "deposit" => Some(1),
+            "debit" | "dr" | "out" | "withdrawal" => Some(-1),
+            _ => None,
+        };
+        self.translations.iter().unique().map(move |value| {
+            let texts = self.rule.translate.keys().zip(&self.translations).filter(|(_, it)| *it == value);
+            let sign = match &self.outgoing {
+                Some(outgoing) => Some(if outgoing.contains(value) { -1 } else { 1 }),
+                None => texts.filter_map(|(text, _)| sign_of(text)).all_equal_value().ok(),
+            };
+            (value.clone(), sign)
+        })
+    }
+
+    /// If it chooses its value by an amount's sign, those values with their signs.
+    pub fn values_by_sign(&self) -> Option<Vec<(Value, i128)>> {
+        let values = [(&self.positive, 1), (&self.negative, -1)].into_iter();
+        Some(Vec::from_iter(values.filter_map(|(value, sign)| Some((value.clone()?, sign)))))
+            .filter(|it| !it.is_empty())
+    }
+
+    pub fn drops_sign(&self) -> bool {
+        self.rule.absolute
+    }
+
+    pub fn factor(&self) -> i128 {
+        self.rule.multiply.map_or(1, |factor| factor.get().into())
     }
 
     /// Whether it stores the numbers that it reads.
@@ -194,11 +237,20 @@ impl<'a> Field<'a> {
 
     /// The same for a record that is no row, and so must leave no trace. What cannot be read counts as 0.
     pub fn peek_sides(&self, record: &Record) -> [Decimal; 2] {
-        let read = |&source: &usize| match self.ignores_mark(record, source) {
+        let read = |&source: &usize| self.peek(record, source).unwrap_or_else(|_| Decimal::from(0).into());
+        self.sides_of(&Vec::from_iter(self.sources.iter().map(read)))
+    }
+
+    /// Whether each of its amounts in that record is empty or can be read.
+    pub fn can_peek(&self, record: &Record) -> bool {
+        self.sources.iter().all(|&source| !record.is_filled(source) || self.peek(record, source).is_ok())
+    }
+
+    fn peek(&self, record: &Record, source: usize) -> Result<Amount> {
+        match self.ignores_mark(record, source) {
             true => self.numbers.parse_cell(record.str(source)?),
             false => self.numbers.clone().read(record, source),
-        };
-        self.sides_of(&Vec::from_iter(self.sources.iter().map(|n| read(n).unwrap_or_else(|_| Decimal::from(0).into()))))
+        }
     }
 
     fn sides_of(&self, amounts: &[Amount]) -> [Decimal; 2] {

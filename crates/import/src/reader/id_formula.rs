@@ -8,9 +8,11 @@ use super::{Mapping, is_identifier, keys, layout::Layout, owners, place, spellin
 use anyhow::{Result, ensure};
 use itertools::Itertools;
 use std::collections::HashSet;
-use troth_model::{Hash, Table, Type, Uuid, Value, wire};
+use troth_model::{Column, Hash, Table, Type, Uuid, Value, wire};
 
 const OWNER_DIGITS_MAX: u8 = 4;
+/// This covers every choice among four columns with generated defaults.
+const BLANKINGS_MAX: usize = 15;
 /// Some of a series of equal lines may have been rejected, so ids are tried this far beyond those that can be counted.
 pub const SPARE_OCCURRENCES: usize = 8;
 
@@ -30,6 +32,8 @@ pub struct IdFormula {
     modulus: i64,
     /// The places of the values that identify a line, or `None` if a reference does.
     places: Option<Vec<usize>>,
+    /// Those of them whose values validators generate if a line leaves them blank.
+    generated_places: Vec<usize>,
 }
 
 /// The ids of some equal lines.
@@ -64,10 +68,12 @@ impl IdFormula {
                 .any(|field| field.column.kind.is_time() || field.reads_amounts() && !is_identifier(table, field.place))
         };
         let are_typed = Vec::from_iter(layout.id_sources.iter().map(is_typed));
+        let generated = layout.fields.iter().filter(|field| field.column.has_generated_default());
         Ok(Some(Self {
             depends_on_values: are_typed.is_empty() || are_typed.contains(&true),
             speller: Speller { options: mapping.options.clone(), are_typed },
             place: place(id),
+            generated_places: generated.map(|field| field.place).collect(),
             label: label.clone(),
             kind: kind.clone(),
             owner,
@@ -87,10 +93,31 @@ impl IdFormula {
         let mut unproven = HashSet::<_>::from_iter(rows.iter().map(|row| row[self.place].clone()));
         let (count, occurrences) = (unproven.len(), 0..(rows.len() + more + SPARE_OCCURRENCES) as u64);
         let spellings = rows.iter().unique_by(|row| self.present_series(&[], row).contents);
+        let with_blanks = |row: &[Value], places: Vec<&usize>| {
+            let mut row = row.to_vec();
+            places.into_iter().for_each(|&place| row[place] = Value::Null);
+            self.present_series(&[], &row)
+        };
+        let blanks = self.generated_places.iter().powerset().skip(1).take(BLANKINGS_MAX);
         let made = spellings
-            .flat_map(|row| self.series(&[], row))
+            .flat_map(|row| self.series(&[], row).chain(blanks.clone().map(move |places| with_blanks(row, places))))
             .flat_map(|it| occurrences.clone().map(move |n| self.nth(&it, n)));
         made.filter(|id| unproven.remove(id)).take(count).collect()
+    }
+
+    /// Whether the row's id was made from its values under this label.
+    pub fn has_made(&self, row: &[Value]) -> bool {
+        !self.own_ids(&[row], 0).is_empty()
+    }
+
+    /// The same for a mapping that filled just the columns in which the row has no default.
+    pub fn has_made_with_other_columns(&self, table: &Table, row: &[Value]) -> bool {
+        let is_filled = |&(place, column): &(usize, &Column)| {
+            place != self.place && !column.has_generated_default() && row[place] != column.default
+        };
+        let places = Vec::from_iter(table.declared().iter().enumerate().filter(is_filled).map(|(place, _)| place));
+        let series = self.series_of(&places, self.owner, &[], row);
+        (0..=SPARE_OCCURRENCES as u64).any(|n| self.nth(&series, n) == row[self.place])
     }
 
     /// The id of the row that reverses this one. It tells an import's own reversals from those that staff have made.
@@ -124,9 +151,13 @@ impl IdFormula {
     }
 
     fn series_under(&self, owner: Option<usize>, reference: &[String], row: &[Value]) -> Series {
+        self.series_of(self.places.as_deref().unwrap_or_default(), owner, reference, row)
+    }
+
+    fn series_of(&self, places: &[usize], owner: Option<usize>, reference: &[String], row: &[Value]) -> Series {
         let owner = owner.map(|place| row[place].cell().int().unwrap_or(0));
         // A program that saves the file again may turn empty text into NULL.
-        let values = self.places.iter().flatten().map(|&place| (place as u8, &row[place]));
+        let values = places.iter().map(|&place| (place as u8, &row[place]));
         let values = Vec::from_iter(values.filter(|(_, value)| **value != Value::Null && **value != "".into()));
         let encoded = wire::encode(&(&self.label, owner.unwrap_or(0), reference, values));
         Series { contents: blake3::derive_key("troth made id 1", &encoded), owner }

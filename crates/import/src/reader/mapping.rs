@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, num::NonZeroI64, path::Path};
 use troth_model::{Column, Decimal, Table};
 use troth_terminal::files;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Mapping {
     pub options: Options,
     /// By the names of the table's columns. If there are none, the file's columns fill those of the same names.
@@ -22,7 +22,7 @@ pub struct Mapping {
 }
 
 /// How one column of the table is filled.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub struct Rule {
     /// Columns of the file, whose fields are joined by spaces.
@@ -30,6 +30,8 @@ pub struct Rule {
     pub value: Option<Text>,
     pub default: Option<Text>,
     pub translate: BTreeMap<String, Text>,
+    /// The translated values that mean money going out, where amounts have no signs.
+    pub outgoing: Option<Vec<Text>>,
     /// A column of the file that holds money going out.
     pub minus: Option<String>,
     pub multiply: Option<NonZeroI64>,
@@ -42,13 +44,15 @@ pub struct Rule {
 }
 
 /// A string, or a number, boolean or date as TOML writes it.
+#[derive(Clone)]
 pub struct Text(pub String);
 
 /// One text, or a list.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Texts(pub Vec<String>);
 
 /// What a filter compares a field with.
+#[derive(Clone)]
 pub struct Choices {
     pub texts: Vec<String>,
     /// Those that are numbers with no quotes. TOML does not keep how they were written.
@@ -86,6 +90,10 @@ impl Mapping {
         }
         ensure!(columns.values().filter(|rule| rule.make_id.is_some()).count() < 2, "only one column may have make-id");
         Ok(Self { options: options(keys)?, columns, only, except, require })
+    }
+
+    pub fn has_filters(&self) -> bool {
+        !(self.only.is_empty() && self.except.is_empty())
     }
 
     /// The names by which the header is recognised.
@@ -152,7 +160,7 @@ impl Rule {
         } else if rule.positive.is_some() || rule.negative.is_some() {
             ("positive and negative", &["from", "minus", "default", "positive", "negative"])
         } else if !rule.translate.is_empty() {
-            ("translate", &["from", "translate", "default"])
+            ("translate", &["from", "translate", "outgoing", "default"])
         } else if column.kind.is_number() {
             ("a column of numbers", &["from", "minus", "default", "multiply", "absolute"])
         } else {

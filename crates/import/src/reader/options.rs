@@ -64,6 +64,12 @@ pub struct Options {
     /// The column that holds a running balance [default: in a statement, the only one with a name such as Balance]
     #[arg(long, value_name = "NAME", help_heading = HEADING)]
     pub balance: Option<String>,
+    /// The column of the table by whose dates a statement runs [default: the one that is in order and never blank]
+    #[arg(long, value_name = "COLUMN", help_heading = HEADING)]
+    pub dated_by: Option<String>,
+    /// A column of the table that a reversal negates. May be repeated [default: the only number that the file fills]
+    #[arg(long, value_name = "COLUMN", help_heading = HEADING)]
+    pub negate: Vec<String>,
     // With this, a statement needs neither balances nor a total. It is off because nothing else shows a cut file or a
     // misread amount. Turn it on for a source that has no such figure. See journal/2027-01-10-imports-reconcile.md.
     /// Hold a statement to no balances and no total
@@ -145,6 +151,8 @@ impl Options {
             totals: self.totals.or(saved.totals),
             repeats: self.repeats.or(saved.repeats),
             balance: self.balance.or(saved.balance),
+            dated_by: self.dated_by.or(saved.dated_by),
+            negate: if self.negate.is_empty() { saved.negate } else { self.negate },
             unchecked: self.unchecked || saved.unchecked,
             verbatim: self.verbatim || saved.verbatim,
         }

@@ -310,6 +310,18 @@ impl<'a> Tally<'a> {
     }
 }
 
+/// Whether some field speaks of a total or a balance.
+pub fn has_word_for_total(record: &Record) -> bool {
+    let has = |words: &Regex| record.filled_fields().any(|field| words.is_match(record.bytes(field)));
+    has(&WORD) || has(&WEAK_WORD) || has(&BALANCE)
+}
+
+/// Whether some field names an opening, a closing or a carried balance. An available balance may count an overdraft.
+pub fn states_balance(record: &Record) -> bool {
+    let is_available = |text: &[u8]| String::from_utf8_lossy(text).to_lowercase().contains("available");
+    record.filled_fields().map(|field| record.bytes(field)).any(|text| BALANCE.is_match(text) && !is_available(text))
+}
+
 /// Judges a sound record whose field `balance` names a balance, by whether it also names a payee.
 fn judge_balance(fields: &[Field], record: &Record, balance: usize) -> Verdict {
     let is_stored = |source: &usize| fields.iter().any(|f| f.column.kind.is_text() && f.sources.contains(source));

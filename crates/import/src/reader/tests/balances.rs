@@ -56,3 +56,51 @@ fn amounts_with_no_sign_may_move_the_balance_either_way_if_a_column_tells_their_
     };
     assert!(check("101") == Ok(3) && check("100").is_err());
 }
+
+#[test]
+fn the_balance_is_followed_across_a_line_that_is_left_out() {
+    for (rules, lines, is_sound) in [
+        ("except.Value = 0", "1,5,105 2,0,105 3,25,130", true),
+        ("except.Value = 0", "1,5,105 2,0,105 3,2500,130", false),
+        ("except.Value = 7", "1,7,107 3,2500,132", false),
+        ("except.Value = 7", "3,25,132 2,2500,107 1,7,82", false),
+        // It was declined, or is pending, or is of an account in another currency.
+        ("except.Value = 7", "1,5,105 2,7,105 3,1,106", true),
+        ("except.Value = 7", "1,5,105 2,7, 3,1,106 4,7,", true),
+        ("except.Value = 7", "1,7,907 1,5,105 2,7,914 3,1,106", true),
+        ("only.Value = [5, 1]", "1,7,907 1,5,105 3,1,106", true),
+        ("only.Value = [5, 1]", "1,5,105 2,7, 3,1,113", true),
+        ("only.Value = [5, 1]", "1,5,105 2,7, 3,1,114", false),
+    ] {
+        assert_eq!(check(rules, lines).is_ok(), is_sound, "{lines}");
+    }
+}
+
+#[test]
+fn lines_that_state_the_opening_and_the_closing_balance_must_fit_the_others() {
+    let mapping = "totals = 'skip'\n[columns]\nid.make-id = ''\nday = 'Date'\nn = 'Value'\nmemo = 'Details'";
+    let check = |opening: &str, closing: &str| {
+        let gifts = "2026-03-02,Gift,25,525\n2026-03-03,Gift,30,555";
+        let file = format!("Date,Details,Value,Balance\n2026-03-01,{opening}\n{gifts}\n2026-03-04,{closing}\n");
+        stored(read("id BIGINT PRIMARY KEY, day DATE, n NUMERIC(9, 2), memo TEXT", mapping, file))
+    };
+    assert_eq!(check("Opening balance,,500", "Closing balance,,555"), Ok(2));
+    assert!(check("Opening balance,,0", "Closing balance,,555").is_err_and(|why| why.contains("line 2")));
+    assert!(check("Opening balance,,500", "Closing balance,,855").is_err_and(|why| why.contains("line 5")));
+    assert!(check("Opening balance,,500", "Carried over,-50,505").is_err());
+}
+
+#[test]
+fn money_in_and_money_out_are_never_stored_as_one_kind() {
+    let check = |rule: &str, lines: &str| {
+        let kinds = format!("translate = {{ CREDIT = 'gift', DEBIT = 'fee', TFR = 'fee', IN = 'gift' }}{rule}");
+        let columns = "id.make-id = ''\nday = 'Date'\nn = { from = 'Value', absolute = true }";
+        let mapping = format!("[columns]\n{columns}\nkind = {{ from = 'Type', {kinds} }}");
+        let lines = String::from_iter(lines.split(' ').map(|line| format!("2026-03-01,{line}\n")));
+        let columns = "id BIGINT PRIMARY KEY, day DATE, n NUMERIC(9, 2), kind kind";
+        stored(read(columns, &mapping, format!("Date,Type,Value,Balance\n{lines}"))).is_ok()
+    };
+    assert!(check("", "CREDIT,100,100 DEBIT,30,70 TFR,20,50") && check("", "CREDIT,100,100 DEBIT,-30,70 TFR,-20,50"));
+    assert!(!check("", "CREDIT,100,100 DEBIT,30,70 TFR,20,90") && !check("", "CREDIT,100,100 DEBIT,-30,70 TFR,20,90"));
+    assert!(!check("", "CREDIT,100,100 IN,5,105 TFR,20,125") && check(", outgoing = []", "IN,5,105 TFR,20,125"));
+}

@@ -1,0 +1,197 @@
+//! Which rows are a statement's account's, where their ids do not prove it.
+//!
+//! Such a row is *foreign*. It may be another account's, or this one's all the same: from an earlier or a colleague's
+//! mapping, typed by staff, or erased. If it may be a line that is about to be added, only the user can tell.
+//! The table itself remembers the answer `new`, since the account then has a row beside an older one just like it.
+
+use super::{
+    Import,
+    likeness::Likeness,
+    overlap::{State, Stored},
+    period::Period,
+    questions::describe,
+    reconcile::Findings,
+    snapshot::{RowVersion, Snapshot, end_of},
+};
+use crate::reader::meaning::{self, Fingerprint};
+use anyhow::{Result, bail};
+use itertools::Itertools;
+use std::collections::{HashMap, HashSet};
+use troth_model::{Condition, Height};
+
+/// The account's earlier rows are sought so many days before a statement, in turn.
+const DAYS_BACK: [i64; 2] = [35, 400];
+
+/// A row of the file's days that is not proven to be the account's, but has its constants or its label.
+pub struct Foreign {
+    pub stored: Stored,
+    /// The added line that has its day and amount, and whether that has its other values too.
+    pub line: Option<(u64, bool)>,
+}
+
+/// What a comparison shows of the foreign rows.
+pub struct Doubts<'a> {
+    period: &'a Period<'a>,
+    findings: &'a Findings,
+    /// The erased rows that were written together with the account's own, by their keys.
+    pub proven: HashSet<Fingerprint>,
+    /// The rows that may be the account's. So may any other that was written with one of them.
+    pub suspects: Vec<&'a Foreign>,
+}
+
+impl Foreign {
+    fn since(&self) -> i128 {
+        self.stored.version.since
+    }
+}
+
+impl Import<'_> {
+    pub async fn doubts<'a>(
+        &self,
+        snapshot: Snapshot<'_>,
+        period: &'a Period<'a>,
+        findings: &'a Findings,
+        baseline: i128,
+    ) -> Result<Doubts<'a>> {
+        let mut doubts = Doubts { period, findings, proven: HashSet::new(), suspects: Vec::new() };
+        if findings.foreign.is_empty() {
+            return Ok(doubts);
+        }
+        let erased = self.erased_keys(snapshot, period).await?;
+        let is_erased = |it: &Foreign| erased.contains(&it.stored.key(self.table));
+        // The first state has the rows of many files.
+        let is_loaded = |it: &Foreign| it.since() <= end_of(Height(0));
+        let is_proven = |it: &&Foreign| is_erased(it) && !is_loaded(it) && findings.own_writes.contains(&it.since());
+        doubts.proven = findings.foreign.iter().filter(is_proven).map(|it| it.stored.key(self.table)).collect();
+        let foreign = findings.foreign.iter().filter(|it| !doubts.proven.contains(&it.stored.key(self.table)));
+        let mut writes = Vec::from_iter(foreign.into_group_map_by(|it| it.since()));
+        writes.sort_by_key(|(since, _)| *since);
+
+        let is_old = |it: &Foreign| it.since() <= baseline && period.may_have_constants(&it.stored.version.row);
+        let is_new_account = period.days.is_some()
+            && writes.iter().flat_map(|(_, rows)| rows).any(|it| is_old(it))
+            && findings.oldest_own.is_none_or(|since| since > baseline)
+            && !self.has_earlier_rows(snapshot, period).await?;
+        let strongest = writes.iter().flat_map(|(_, rows)| rows).filter_map(|it| Some(it.line?.1)).max();
+        let precedent = match strongest {
+            Some(sought) => self.precedent(snapshot, period, sought).await?,
+            None => None,
+        };
+        let last_day = findings.days.iter().rfind(|(_, day)| day.has_rows).map(|(day, _)| *day);
+        let is_routine = |it: &Foreign| {
+            let day = period.source.day_of(self.table, &it.stored.version.row);
+            Some(day) >= last_day && findings.days.get(&day).is_none_or(|day| !day.has_lost_row)
+        };
+        for (_, rows) in writes {
+            let is_unexplained = rows.iter().all(|it| is_erased(it) || is_loaded(it));
+            let is_copy = is_copy(period, &rows);
+            let is_suspect = |it: &&Foreign| {
+                it.line.is_some_and(|(_, is_equal)| is_copy || precedent < Some(is_equal) || !is_routine(it))
+                    || is_new_account && is_old(it)
+                    || is_unexplained && is_erased(it)
+            };
+            doubts.suspects.extend(rows.iter().copied().filter(is_suspect));
+        }
+        Ok(doubts)
+    }
+
+    /// An erased row's id can no longer be made from its values.
+    async fn erased_keys(&self, snapshot: Snapshot<'_>, period: &Period<'_>) -> Result<HashSet<Fingerprint>> {
+        let marks = self.table.erasable_columns().map(|it| Condition::Not(Condition::IsNull(it.erased_at).into()));
+        let (marks, mut keys) = (Vec::from_iter(marks), HashSet::new());
+        if !marks.is_empty() {
+            let visit = |version: RowVersion| {
+                keys.insert(Stored { state: State::Present, version }.key(self.table));
+                Ok(())
+            };
+            let erased = Condition::And(vec![period.whole(), Condition::Or(marks)]);
+            snapshot.for_each_version(period.among(erased), visit).await?;
+        }
+        Ok(keys)
+    }
+
+    async fn has_earlier_rows(&self, snapshot: Snapshot<'_>, period: &Period<'_>) -> Result<bool> {
+        let mut has_own = false;
+        for (days, back) in period.days.iter().cartesian_product(DAYS_BACK) {
+            let visit = |version: RowVersion| {
+                has_own = has_own || period.source.by_values().is_some_and(|formula| formula.has_made(&version.row));
+                Ok(())
+            };
+            let earlier = period.during(&(days.start() - back..=days.start() - 1));
+            snapshot.for_each_version(period.among(earlier), visit).await?;
+            if has_own {
+                break;
+            }
+        }
+        Ok(has_own)
+    }
+
+    /// If the account has a row that was added beside a foreign one of its day and amount, says whether some such pair
+    /// agrees in its other values too. It stops at the first that is as strong as the one `sought`.
+    async fn precedent(&self, snapshot: Snapshot<'_>, period: &Period<'_>, sought: bool) -> Result<Option<bool>> {
+        let (likeness, mut found) = (Likeness::new(period), None);
+        for back in DAYS_BACK {
+            let days = period.days.as_ref().map(|days| days.start() - back..=*days.end());
+            let period = Period { days, ..period.clone() };
+            let rows = self.rows_of(snapshot, &period.with_any_constants()).await?;
+            let mut sets = HashMap::<_, [Vec<RowVersion>; 2]>::new();
+            period.for_each_row(&rows, self.home, |stored, is_own| {
+                if stored.state == State::Present && (is_own || period.may_be_own(&stored.version.row)) {
+                    sets.entry(likeness.key(&stored.version.row)).or_default()[usize::from(is_own)]
+                        .push(stored.version);
+                }
+            })?;
+            for (foreign, own) in sets.values().flat_map(|[foreign, own]| foreign.iter().cartesian_product(own)) {
+                found = found.max(likeness.of(&foreign.row, &own.row).filter(|_| foreign.since < own.since));
+            }
+            if found >= Some(sought) || period.days.is_none() {
+                break;
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// Whether most of the rows that one transaction wrote in the file's days are lines of it, and not all of one kind.
+fn is_copy(Period { table, source, .. }: &Period, rows: &[&Foreign]) -> bool {
+    let equal = Vec::from_iter(rows.iter().filter(|it| it.line.is_some_and(|(_, is_equal)| is_equal)));
+    let mut kinds = equal.iter().map(|it| meaning::of_row(table, &source.compared_places, &it.stored.version.row));
+    2 * equal.len() > rows.len() && !kinds.all_equal()
+}
+
+impl Doubts<'_> {
+    /// Fails with the question, if there is one.
+    pub fn ask(&self) -> Result<()> {
+        let Some(Foreign { stored, line }) = self.suspects.iter().min_by_key(|it| (it.line.is_none(), it.line)) else {
+            return Ok(());
+        };
+        let row = describe(self.period, stored.latest());
+        let sign = match line {
+            Some((line, true)) => format!("line {line} equals the row ({row})"),
+            Some((line, false)) => format!("line {line} has the amount of the row ({row})"),
+            None => format!("the table has the row ({row}) in the file's days"),
+        };
+        bail!(
+            "{sign}, which is not known to be from this label and mapping. Give --account same if such rows are this \
+             account's, as after a change to its mapping or if staff have entered them, or --account new if they are not"
+        )
+    }
+
+    /// The keys of the rows that `--account same` speaks of, among those written after that version.
+    pub fn adopted(&self, after: i128) -> HashSet<Fingerprint> {
+        let Findings { foreign, oldest_own, .. } = self.findings;
+        let mut writes = HashSet::<_>::from_iter(self.suspects.iter().map(|it| it.since()));
+        if writes.is_empty() {
+            writes.extend(foreign.iter().filter(|it| it.line.is_some()).map(Foreign::since));
+        }
+        // If the answer is about an earlier mapping, it covers all that came before the present one.
+        let is_earlier = |since: &i128| oldest_own.is_none_or(|own| *since < own);
+        let covers_earlier = writes.is_empty() || writes.iter().any(is_earlier);
+        let is_covered = |it: &&Foreign| {
+            writes.contains(&it.since())
+                || covers_earlier && is_earlier(&it.since()) && self.period.may_have_constants(&it.stored.version.row)
+        };
+        let covered = foreign.iter().filter(is_covered).filter(|it| it.since() > after);
+        covered.map(|it| it.stored.key(self.period.table)).collect()
+    }
+}

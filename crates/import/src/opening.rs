@@ -1,0 +1,159 @@
+//! How a statement's opening balance fits the stored rows.
+//!
+//! The table does not know the balance at which an account began, so the home supplies one balance that the bank has
+//! stated. The account's rows lead from there to the statement, whichever computer has imported them.
+
+use super::{
+    Import,
+    closings::Closings,
+    overlap::{State, Stored},
+    period::Period,
+    scratch::Run,
+    snapshot::{Snapshot, end_of},
+};
+use crate::reader::{
+    balances::Money,
+    meaning::{self, Fingerprint},
+};
+use anyhow::Result;
+use itertools::Itertools;
+use std::collections::{BTreeMap, HashMap};
+
+/// An account is taken to have begun at 0 only if the rows of so many days bear that out.
+const HISTORY_DAYS: i64 = 3660;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Opening {
+    Unknown,
+    Agrees,
+    /// The statement goes on in the middle of its first day, after the rows that had been written by this version.
+    WithinDay(i128),
+    Differs {
+        opening: Money,
+        day: i64,
+        closing: Money,
+    },
+}
+
+/// A row of the account, as it was imported.
+struct Entry {
+    day: Option<i64>,
+    since: i128,
+    withdrawn_at: Option<i128>,
+    change: Option<Money>,
+    meaning: Fingerprint,
+}
+
+impl Import<'_> {
+    /// `rows` are those of the period. Those after the `baseline` may be this import's own work.
+    pub async fn judge_opening(
+        &self,
+        snapshot: Snapshot<'_>,
+        (period, rows): (&Period<'_>, &Run<Stored>),
+        closings: &Closings,
+        baseline: i128,
+    ) -> Result<Opening> {
+        let figures = &period.source.figures;
+        let Some((start, &(opening, _))) = period.days.as_ref().map(|it| *it.start()).zip(figures.balances.as_ref())
+        else {
+            return Ok(Opening::Unknown);
+        };
+        let anchor = closings.last_before(start);
+        if anchor.is_some_and(|anchor| anchor.balance == opening) {
+            return Ok(Opening::Agrees);
+        }
+        let mut stored = self.entries(period, rows)?.0;
+        stored.retain(|it| it.since <= baseline && it.withdrawn_at.is_none());
+        // An export that ended within the first day has written no row of a later one.
+        let later = stored.iter().filter(|it| it.day > Some(start)).map(|it| it.since).min().unwrap_or(i128::MAX);
+        stored.retain(|it| it.day == Some(start) && it.since < later);
+        if let Some(seen_at) = closings.seen_at(start, opening).map(end_of).filter(|&seen_at| seen_at < later) {
+            return Ok(Opening::WithinDay(seen_at.min(baseline)));
+        }
+        let fit = |midnight: Money| match opening - midnight {
+            0 => Some(Opening::Agrees),
+            morning => end_of_morning(&stored, morning).map(Opening::WithinDay),
+        };
+
+        let first_day = match anchor {
+            Some(anchor) => anchor.first_day,
+            None if stored.is_empty() => return Ok(Opening::Unknown),
+            None => start - HISTORY_DAYS,
+        };
+        let earlier = Period { days: Some(first_day..=start - 1), has_undated_line: false, ..period.clone() };
+        let (entries, has_foreign) = self.entries(&earlier, &self.rows_of(snapshot, &earlier).await?)?;
+        let present = || entries.iter().filter(|it| it.withdrawn_at.is_none());
+        let Some(anchor) = anchor else {
+            return Ok(match sum(present()).and_then(fit) {
+                // The account may as well have begun at just the sum of that morning.
+                Some(Opening::WithinDay(end)) if self.repeats_all(period, &stored, end)? => Opening::Unknown,
+                opening => opening.unwrap_or(Opening::Unknown),
+            });
+        };
+        let seen_at = end_of(anchor.seen_at);
+        let is_counted = |it: &Entry| it.day <= Some(anchor.day) && it.since <= seen_at;
+        let gained = Vec::from_iter(present().filter(|it| !is_counted(it)));
+        let lost = Vec::from_iter(entries.iter().filter(|it| it.withdrawn_at > Some(seen_at)));
+        let changes = sum(gained.iter().copied()).zip(sum(lost.iter().copied().filter(|it| is_counted(it))));
+        let Some(closing) = changes.map(|(gained, lost)| anchor.balance + gained - lost) else {
+            return Ok(Opening::Unknown);
+        };
+        // The rows need not show all that has moved the balance: staff may have deleted one, or a mapping left it out.
+        let is_certain = lost.is_empty()
+            && gained.iter().all(|it| it.day > Some(anchor.day) && !has_foreign && !figures.has_other_lines);
+        let day = gained.iter().filter_map(|it| it.day).fold(anchor.day, i64::max);
+        Ok(fit(closing)
+            .or(is_certain.then_some(Opening::Differs { opening, day, closing }))
+            .unwrap_or(Opening::Unknown))
+    }
+
+    /// Those of the account among the `rows`, and whether there are others with its constants.
+    fn entries(&self, period: &Period, rows: &Run<Stored>) -> Result<(Vec<Entry>, bool)> {
+        let (source, mut entries, mut foreign) = (period.source, HashMap::<_, Entry>::new(), Vec::new());
+        period.for_each_row(rows, self.home, |stored, is_own| {
+            let (key, Stored { state, version }) = (stored.key(self.table), stored);
+            if !is_own {
+                return foreign.extend((state != State::Gone && period.has_constants(&version.row)).then_some(key));
+            }
+            if entries.get(&key).is_none_or(|earlier| version.since < earlier.since) {
+                let entry = Entry {
+                    day: source.day_of(self.table, &version.row),
+                    since: version.since,
+                    withdrawn_at: version.until.filter(|_| state == State::Gone),
+                    change: source.figures.movement.as_ref().and_then(|movement| movement.of(&version.row)),
+                    meaning: meaning::of_row(self.table, &source.compared_places, &version.row),
+                };
+                entries.insert(key, entry);
+            }
+        })?;
+        let has_foreign = foreign.iter().any(|key| !entries.contains_key(key));
+        Ok((entries.into_values().collect(), has_foreign))
+    }
+
+    /// Whether the file has a line for each of the `entries` that had been written by that version.
+    fn repeats_all(&self, Period { source, .. }: &Period, entries: &[Entry], end: i128) -> Result<bool> {
+        let mut counts = entries.iter().filter(|it| it.since <= end).counts_by(|it| it.meaning);
+        for row in source.lines.items().filter_map_ok(|line| line.row.ok()) {
+            let meaning = meaning::of_row(self.table, &source.compared_places, &row?);
+            counts.entry(meaning).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        Ok(counts.values().all(|&count| count == 0))
+    }
+}
+
+fn sum<'a>(entries: impl Iterator<Item = &'a Entry>) -> Option<Money> {
+    entries.map(|entry| entry.change).sum()
+}
+
+/// The last version by which the `entries` had come to this sum.
+fn end_of_morning(entries: &[Entry], morning: Money) -> Option<i128> {
+    let mut writes = BTreeMap::<_, Money>::new();
+    for entry in entries {
+        *writes.entry(entry.since).or_default() += entry.change?;
+    }
+    let sums = writes.into_iter().scan(0, |sum, (since, change)| {
+        *sum += change;
+        Some((since, *sum))
+    });
+    sums.filter(|&(_, sum)| sum == morning).last().map(|(since, _)| since)
+}
