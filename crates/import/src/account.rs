@@ -6,7 +6,7 @@
 
 use super::{
     Import,
-    likeness::Likeness,
+    likeness::{Likeness, TRIES_MAX},
     overlap::{State, Stored},
     period::Period,
     questions::describe,
@@ -141,10 +141,15 @@ impl Import<'_> {
                         .push(stored.version);
                 }
             })?;
-            for (foreign, own) in sets.values().flat_map(|[foreign, own]| foreign.iter().cartesian_product(own)) {
+            for (own, foreign) in
+                sets.values().flat_map(|[foreign, own]| own.iter().cartesian_product(foreign.iter().take(TRIES_MAX)))
+            {
                 found = found.max(likeness.of(&foreign.row, &own.row).filter(|_| foreign.since < own.since));
+                if found >= Some(sought) {
+                    return Ok(found);
+                }
             }
-            if found >= Some(sought) || period.days.is_none() {
+            if period.days.is_none() {
                 break;
             }
         }

@@ -19,7 +19,7 @@ use crate::reader::{
     self,
     meaning::{self, Fingerprint},
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use std::collections::{HashMap, HashSet};
 use troth_model::{Condition, Height, Value};
@@ -110,8 +110,14 @@ impl Import<'_> {
         if !is_finished || source.is_statement() {
             answers.check_plan(&case)?;
         }
-        closings.take_if(|_| !findings.missing.is_empty() && answers.replace.is_none());
-        closings.iter_mut().for_each(|closings| closings.begins_with_day = split_day.is_none() && !terms.adds_all);
+        // Rows that the user leaves on the first of several days are of its morning. Any others may be later than the file.
+        let left = if answers.replace.is_none() { &findings.missing[..] } else { &[] };
+        let first_day = period.days.as_ref().filter(|days| days.start() < days.end()).map(|days| *days.start());
+        closings.take_if(|_| {
+            left.iter().any(|it| first_day.is_none() || source.day_of(self.table, &it.version.row) != first_day)
+        });
+        let begins_with_day = split_day.is_none() && !terms.adds_all && left.is_empty();
+        closings.iter_mut().for_each(|closings| closings.begins_with_day = begins_with_day);
         Ok(Compared { period, lines, findings, opening, closings })
     }
 
@@ -188,6 +194,21 @@ impl Import<'_> {
             Some((line.number, rows.remove(&meaning::of_row(table, &places, &row))?))
         };
         Ok(lines.items().filter_map_ok(moved).next().transpose()?)
+    }
+
+    /// Fails if more rows that equal some lines have been written since the import `began` than the file has.
+    pub async fn check_not_doubled(&self, source: &Source, began: Option<Height>) -> Result<()> {
+        let (snapshot, mut doubled) = (Snapshot::newest(self.light_client, self.table).await?, Vec::new());
+        let visit = |rows: usize, lines: Vec<Line>| {
+            doubled.extend(lines.first().filter(|_| rows > lines.len()).map(|line| line.number));
+        };
+        self.count_equal_rows(source, snapshot, &source.compared_places, began, visit).await?;
+        ensure!(
+            doubled.is_empty(),
+            "the file was imported, but others have meanwhile written equal rows, so these lines may be stored twice: {}",
+            doubled.iter().sorted().join(", ")
+        );
+        Ok(())
     }
 
     /// If the import has ended, returns the first line whose row is not in the table.

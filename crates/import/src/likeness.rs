@@ -4,6 +4,9 @@ use super::period::Period;
 use crate::reader::meaning;
 use troth_model::{Column, Type, Value};
 
+/// Of the rows with one key, so many are tried for one that agrees with a line in its other values too.
+pub const TRIES_MAX: usize = 256;
+
 pub struct Likeness<'a> {
     period: &'a Period<'a>,
     /// Those of the amount, and of the kinds that every mapping must fill, which tell a gift from a payment.

@@ -35,8 +35,11 @@ pub enum Opening {
     },
 }
 
-/// A row of the account, as it was imported.
+/// A row that is or may be the account's, as it was first written.
+#[derive(Clone)]
 struct Entry {
+    is_own: bool,
+    is_cancelled: bool,
     day: Option<i64>,
     since: i128,
     withdrawn_at: Option<i128>,
@@ -62,61 +65,67 @@ impl Import<'_> {
         if anchor.is_some_and(|anchor| anchor.balance == opening) {
             return Ok(Opening::Agrees);
         }
-        let mut stored = self.entries(period, rows)?.0;
+        let mut stored = self.entries(period, rows)?;
         stored.retain(|it| it.since <= baseline && it.withdrawn_at.is_none());
         // An export that ended within the first day has written no row of a later one.
-        let later = stored.iter().filter(|it| it.day > Some(start)).map(|it| it.since).min().unwrap_or(i128::MAX);
+        let later = stored.iter().filter(|it| it.is_own && it.day > Some(start)).map(|it| it.since).min();
+        let later = later.unwrap_or(i128::MAX);
         stored.retain(|it| it.day == Some(start) && it.since < later);
         if let Some(seen_at) = closings.seen_at(start, opening).map(end_of).filter(|&seen_at| seen_at < later) {
             return Ok(Opening::WithinDay(seen_at.min(baseline)));
         }
-        let fit = |midnight: Money| match opening - midnight {
-            0 => Some(Opening::Agrees),
-            morning => end_of_morning(&stored, morning).map(Opening::WithinDay),
-        };
-
         let first_day = match anchor {
             Some(anchor) => anchor.first_day,
-            None if stored.is_empty() => return Ok(Opening::Unknown),
+            None if !stored.iter().any(|it| it.is_own) => return Ok(Opening::Unknown),
             None => start - HISTORY_DAYS,
         };
         let earlier = Period { days: Some(first_day..=start - 1), has_undated_line: false, ..period.clone() };
-        let (entries, has_foreign) = self.entries(&earlier, &self.rows_of(snapshot, &earlier).await?)?;
-        let present = || entries.iter().filter(|it| it.withdrawn_at.is_none());
+        let entries = self.entries(&earlier, &self.rows_of(snapshot, &earlier.with_any_constants()).await?)?;
+        let seen_at = anchor.map(|anchor| end_of(anchor.seen_at));
+        let is_counted =
+            |it: &Entry| anchor.is_some_and(|anchor| it.day <= Some(anchor.day)) && Some(it.since) <= seen_at;
+        let gained = Vec::from_iter(entries.iter().filter(|it| it.withdrawn_at.is_none() && !is_counted(it)));
+        let lost = Vec::from_iter(entries.iter().filter(|it| it.withdrawn_at > seen_at));
+        // The foreign rows may be of an earlier mapping, or of another account.
+        let midnight = |with_foreign: bool| {
+            let is_chosen = |it: &&&Entry| it.is_own || with_foreign;
+            let lost = sum(lost.iter().filter(is_chosen).filter(|it| is_counted(it)))?;
+            Some(anchor.map_or(0, |anchor| anchor.balance) + sum(gained.iter().filter(is_chosen))? - lost)
+        };
+        let own = Vec::from_iter(stored.iter().filter(|it| it.is_own).cloned());
+        let fit = [(false, &own), (true, &stored)].into_iter().find_map(|(with_foreign, first_day)| {
+            match opening - midnight(with_foreign)? {
+                0 => Some(Opening::Agrees),
+                morning => end_of_morning(first_day, morning).map(Opening::WithinDay),
+            }
+        });
         let Some(anchor) = anchor else {
-            return Ok(match sum(present()).and_then(fit) {
+            return Ok(match fit {
                 // The account may as well have begun at just the sum of that morning.
                 Some(Opening::WithinDay(end)) if self.repeats_all(period, &stored, end)? => Opening::Unknown,
-                opening => opening.unwrap_or(Opening::Unknown),
+                fit => fit.unwrap_or(Opening::Unknown),
             });
         };
-        let seen_at = end_of(anchor.seen_at);
-        let is_counted = |it: &Entry| it.day <= Some(anchor.day) && it.since <= seen_at;
-        let gained = Vec::from_iter(present().filter(|it| !is_counted(it)));
-        let lost = Vec::from_iter(entries.iter().filter(|it| it.withdrawn_at > Some(seen_at)));
-        let changes = sum(gained.iter().copied()).zip(sum(lost.iter().copied().filter(|it| is_counted(it))));
-        let Some(closing) = changes.map(|(gained, lost)| anchor.balance + gained - lost) else {
-            return Ok(Opening::Unknown);
-        };
-        // The rows need not show all that has moved the balance: staff may have deleted one, or a mapping left it out.
-        let is_certain = lost.is_empty()
-            && gained.iter().all(|it| it.day > Some(anchor.day) && !has_foreign && !figures.has_other_lines);
-        let day = gained.iter().filter_map(|it| it.day).fold(anchor.day, i64::max);
-        Ok(fit(closing)
-            .or(is_certain.then_some(Opening::Differs { opening, day, closing }))
-            .unwrap_or(Opening::Unknown))
+        // The rows need not show all that has moved the balance: staff may have corrected one, or a mapping left it out.
+        let has_foreign = gained.iter().any(|it| !it.is_own);
+        let is_plain =
+            |it: &&Entry| !it.is_own || it.day > Some(anchor.day) && !has_foreign && !figures.has_other_lines;
+        let may_be_corrected = has_foreign && entries.iter().any(|it| it.is_cancelled);
+        let is_certain = lost.is_empty() && !may_be_corrected && gained.iter().all(is_plain);
+        let day = gained.iter().filter(|it| it.is_own).filter_map(|it| it.day).fold(anchor.day, i64::max);
+        let differs = midnight(false).filter(|_| is_certain).map(|closing| Opening::Differs { opening, day, closing });
+        Ok(fit.or(differs).unwrap_or(Opening::Unknown))
     }
 
-    /// Those of the account among the `rows`, and whether there are others with its constants.
-    fn entries(&self, period: &Period, rows: &Run<Stored>) -> Result<(Vec<Entry>, bool)> {
-        let (source, mut entries, mut foreign) = (period.source, HashMap::<_, Entry>::new(), Vec::new());
+    fn entries(&self, period: &Period, rows: &Run<Stored>) -> Result<Vec<Entry>> {
+        let (source, mut entries) = (period.source, HashMap::<_, Entry>::new());
         period.for_each_row(rows, self.home, |stored, is_own| {
             let (key, Stored { state, version }) = (stored.key(self.table), stored);
-            if !is_own {
-                return foreign.extend((state != State::Gone && period.has_constants(&version.row)).then_some(key));
-            }
-            if entries.get(&key).is_none_or(|earlier| version.since < earlier.since) {
+            let is_first = entries.get(&key).is_none_or(|it| (!is_own, version.since) < (!it.is_own, it.since));
+            if is_first && (is_own || period.may_be_own(&version.row)) {
                 let entry = Entry {
+                    is_own,
+                    is_cancelled: state == State::Cancelled,
                     day: source.day_of(self.table, &version.row),
                     since: version.since,
                     withdrawn_at: version.until.filter(|_| state == State::Gone),
@@ -126,8 +135,7 @@ impl Import<'_> {
                 entries.insert(key, entry);
             }
         })?;
-        let has_foreign = foreign.iter().any(|key| !entries.contains_key(key));
-        Ok((entries.into_values().collect(), has_foreign))
+        Ok(entries.into_values().collect())
     }
 
     /// Whether the file has a line for each of the `entries` that had been written by that version.
@@ -141,7 +149,7 @@ impl Import<'_> {
     }
 }
 
-fn sum<'a>(entries: impl Iterator<Item = &'a Entry>) -> Option<Money> {
+fn sum<'a>(entries: impl Iterator<Item = &'a &'a Entry>) -> Option<Money> {
     entries.map(|entry| entry.change).sum()
 }
 

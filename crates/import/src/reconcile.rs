@@ -372,7 +372,8 @@ impl Reconciler<'_> {
                 continue;
             };
             let likeness = |stored: &Stored| self.likeness.of(&stored.version.row, row);
-            let place = rows.iter().rposition(|it| likeness(it) == Some(true)).or(rows.len().checked_sub(1));
+            let mut places = (0..rows.len()).rev().take(likeness::TRIES_MAX);
+            let place = places.find(|&n| likeness(&rows[n]) == Some(true)).or(rows.len().checked_sub(1));
             if let Some((place, agrees)) = place.and_then(|place| Some((place, likeness(&rows[place])?))) {
                 self.findings
                     .foreign

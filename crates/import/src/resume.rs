@@ -130,6 +130,9 @@ impl Import<'_> {
             self.bar.set_message("sending");
             let sent = sender.send_all(plan.groups()?, progress, record).await;
             if sent.is_err() || !sender.is_overtaken.get() {
+                if sent.is_ok() && is_compared && !source.is_statement() && sender.guard.borrow().is_none() {
+                    return Ok(self.check_not_doubled(source, began).await);
+                }
                 let Some(Compared { period, findings, closings, .. }) =
                     compared.filter(|_| sent.is_ok() && source.is_statement())
                 else {

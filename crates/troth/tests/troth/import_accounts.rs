@@ -158,10 +158,11 @@ fn a_correction_that_staff_have_entered_is_not_made_again() {
 fn a_second_computer_is_not_asked_again_about_a_funds_other_account() {
     let (site, cards) = (openhand(""), MAPPING.replace("relief", "cards"));
     let lines = [(9, "Gift", 10), (8, "Gift", 10), (7, "Gift", 10)];
-    expect_success(&import(&site, &cards, &statement(&lines, 0), &[]), &[]);
+    let others = [lines[0], lines[1], (8, "Order", 3), lines[2], (7, "Order", 4)];
+    expect_success(&import(&site, &cards, &statement(&others, 0), &[]), &[]);
     expect_success(&import(&site, MAPPING, &statement(&lines[..1], 0), &["--account", "new"]), &[]);
     expect_success(&import_in(&site, "laptop", MAPPING, &statement(&lines, 1), &[]), &["other accounts' rows: 2"]);
-    assert_eq!(pounds(&site, 1), 60);
+    assert_eq!(pounds(&site, 1), 67);
 }
 
 #[test]
@@ -291,14 +292,15 @@ fn the_banks_total_holds_for_amounts_with_no_signs() {
 fn an_import_goes_on_after_the_table_has_gained_a_column() {
     let mut site = Site::new();
     site.write("schema.sql", "CREATE TABLE entries (id BIGSERIAL PRIMARY KEY, memo TEXT)");
-    site.up(&["--servers", "1", "--schema", "schema.sql", "--quota", "1=1"]);
+    site.up(&["--servers", "1", "--schema", "schema.sql", "--quota", "2=1"]);
     site.write("a.csv", format!("memo\n{}", String::from_iter((0..4000).map(|n| format!("{n:x<300}\n")))));
-    site.run(&crate::import::args("a.csv")).expect_complaint(&["run this again"]);
+    let command = crate::import_records::signed_by("net/keys/charity-2.key", "a.csv");
+    site.run(&command).expect_complaint(&["run this again"]);
     pass(
         &site,
-        "ALTER MEMBER 1 QUOTA 50 MB PLUS 1 MB PER DAY; ALTER TABLE entries ADD aid BOOLEAN NOT NULL DEFAULT false",
+        "ALTER MEMBER 2 QUOTA 50 MB PLUS 1 MB PER DAY; ALTER TABLE entries ADD aid BOOLEAN NOT NULL DEFAULT false",
     );
     // The first run may only learn that a transaction was signed for the old table.
-    let outputs = [0, 1].map(|_| site.run(&crate::import::args("a.csv")));
+    let outputs = [0, 1].map(|_| site.run(&command));
     expect_success(&outputs[1], &["4,000 rows imported"]);
 }

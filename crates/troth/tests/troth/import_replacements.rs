@@ -334,6 +334,17 @@ fn an_import_that_has_dropped_its_guard_reports_what_another_home_has_doubled() 
 }
 
 #[test]
+fn a_file_with_references_reports_what_another_home_has_doubled_too() {
+    let site = site("", "");
+    site.write("bank.toml", site.read("bank.toml").replace("account\" }", "account\", from = 'Ref' }"));
+    site.write("b.csv", "Date,Details,Value,Ref\n2026-03-01,Ana,5,T 1\n");
+    site.write("c.csv", site.read("b.csv").replace("T 1", "T  1"));
+    let front = busy_front(&site, &elsewhere("b.csv"));
+    let output = site.run(&[mapped("c.csv", "bank.toml"), vec!["--server", &front]].concat());
+    output.expect_complaint(&["may be stored twice: 2"]);
+}
+
+#[test]
 fn an_import_stops_early_if_every_line_is_rejected() {
     let site = site("", "");
     let lines = (0..5000).map(|n| format!("{n},1,9,donation,1,2026-03-14\n"));
