@@ -2,16 +2,19 @@
 //!
 //! Such a row is *foreign*. It may be another account's, or this one's all the same: from an earlier or a colleague's
 //! mapping, typed by staff, or erased. If it may be a line that is about to be added, only the user can tell.
-//! The table itself remembers the answer `new`, since the account then has a row beside an older one just like it.
+//! The table itself remembers the answer `new`, since the account then has a row beside an older one just like it. Two
+//! equal gifts of one account can look the same, so the bank's balances must confirm such a pair if it has any.
 
 use super::{
     Import,
+    closings::Closings,
     likeness::{Likeness, TRIES_MAX},
     overlap::{State, Stored},
     period::Period,
     questions::describe,
     reconcile::Findings,
     snapshot::{RowVersion, Snapshot, end_of},
+    source::Source,
 };
 use crate::reader::meaning::{self, Fingerprint};
 use anyhow::{Result, bail};
@@ -88,6 +91,7 @@ impl Import<'_> {
             let is_suspect = |it: &&Foreign| {
                 it.line.is_some_and(|(_, is_equal)| is_copy || precedent < Some(is_equal) || !is_routine(it))
                     || is_new_account && is_old(it)
+                    || period.is_of_earlier_mapping(&it.stored.version.row)
                     || is_unexplained && is_erased(it)
             };
             doubts.suspects.extend(rows.iter().copied().filter(is_suspect));
@@ -130,17 +134,32 @@ impl Import<'_> {
     /// agrees in its other values too. It stops at the first that is as strong as the one `sought`.
     async fn precedent(&self, snapshot: Snapshot<'_>, period: &Period<'_>, sought: bool) -> Result<Option<bool>> {
         let (likeness, mut found) = (Likeness::new(period), None);
+        let Source { figures, .. } = period.source;
+        let movement = figures.movement.as_ref().filter(|_| period.source.is_statement() && !figures.has_other_lines);
+        let closings = movement.map(|_| Closings::read(self.home, self.destination(), period)).transpose()?;
         for back in DAYS_BACK {
             let days = period.days.as_ref().map(|days| days.start() - back..=*days.end());
             let period = Period { days, ..period.clone() };
             let rows = self.rows_of(snapshot, &period.with_any_constants()).await?;
             let mut sets = HashMap::<_, [Vec<RowVersion>; 2]>::new();
+            // For each day, the part of the bank's change that the account's own rows leave unexplained.
+            let mut unexplained = HashMap::new();
             period.for_each_row(&rows, self.home, |stored, is_own| {
-                if stored.state == State::Present && (is_own || period.may_be_own(&stored.version.row)) {
+                if let Some((movement, closings)) = movement.zip(closings.as_ref()).filter(|_| is_own) {
+                    let day = period.source.day_of(self.table, &stored.version.row);
+                    let Some((change, seen_at)) = day.and_then(|day| closings.change_on(day)) else { return };
+                    if stored.state != State::Present || stored.version.since > end_of(seen_at) {
+                        return;
+                    }
+                    *unexplained.entry(day).or_insert(change) -= movement.of(&stored.version.row).unwrap_or(0);
+                }
+                let may_be_other = |row| period.may_be_own(row) && !period.is_of_earlier_mapping(row);
+                if stored.state == State::Present && (is_own || may_be_other(&stored.version.row)) {
                     sets.entry(likeness.key(&stored.version.row)).or_default()[usize::from(is_own)]
                         .push(stored.version);
                 }
             })?;
+            sets.retain(|(day, _), _| unexplained.get(day).is_none_or(|&rest| rest == 0));
             for (own, foreign) in
                 sets.values().flat_map(|[foreign, own]| own.iter().cartesian_product(foreign.iter().take(TRIES_MAX)))
             {

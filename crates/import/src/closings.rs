@@ -63,13 +63,20 @@ impl Closings {
         (*last == day && closing.balance == Some(balance)).then_some(closing.seen_at)
     }
 
+    /// By how much the bank's balance changed on that day, and the height at which the table had all of that.
+    pub fn change_on(&self, day: i64) -> Option<(Money, Height)> {
+        let closing = self.by_day.get(&day)?;
+        Some((closing.balance? - self.last_before(day)?.balance, closing.seen_at))
+    }
+
     /// Stores the statement's balances in place of those of its days. The table holds all of it at `seen_at`.
     pub fn revise(mut self, period: &Period, seen_at: Height) -> Result<()> {
         let Some(days) = &period.days else { return Ok(()) };
         self.by_day.retain(|day, _| !days.contains(day));
         let balances = match &period.source.figures.balances {
             Some((opening, closings)) => {
-                let before = self.begins_with_day.then_some((days.start() - 1, Some(*opening)));
+                let first_day = closings.keys().take(1).fold(days.start(), Ord::min);
+                let before = self.begins_with_day.then_some((first_day - 1, Some(*opening)));
                 closings.iter().map(|(&day, &closing)| (day, Some(closing))).chain(before).collect()
             }
             None => vec![(*days.start(), None), (*days.end(), None)],

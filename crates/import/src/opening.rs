@@ -57,10 +57,17 @@ impl Import<'_> {
         baseline: i128,
     ) -> Result<Opening> {
         let figures = &period.source.figures;
-        let Some((start, &(opening, _))) = period.days.as_ref().map(|it| *it.start()).zip(figures.balances.as_ref())
-        else {
+        let (Some(days), Some((opening, by_day))) = (&period.days, &figures.balances) else {
             return Ok(Opening::Unknown);
         };
+        // Lines that the mapping leaves out may have moved the balance on earlier days.
+        let (start, leading) = (*days.start(), by_day.range(..days.start()));
+        let before =
+            leading.clone().next().and_then(|(&day, _)| closings.last_before(day + 1).zip(closings.last_before(day)));
+        if before.is_some_and(|anchors| [anchors.0.balance, anchors.1.balance].contains(opening)) {
+            return Ok(Opening::Agrees);
+        }
+        let opening = *leading.last().map_or(opening, |(_, closing)| closing);
         let anchor = closings.last_before(start);
         if anchor.is_some_and(|anchor| anchor.balance == opening) {
             return Ok(Opening::Agrees);

@@ -75,6 +75,12 @@ impl<'a> Period<'a> {
                 .is_some_and(|it| it.has_made(row) || it.has_made_with_other_columns(self.table, row))
     }
 
+    /// Whether a mapping with this label, but with more or fewer columns, has written the row.
+    pub fn is_of_earlier_mapping(&self, row: &[Value]) -> bool {
+        let formula = self.source.by_values().filter(|_| self.may_have_constants(row));
+        formula.is_some_and(|it| it.has_made_with_other_columns(self.table, row) && !it.has_made(row))
+    }
+
     pub fn with_any_constants(&self) -> Self {
         Self { constants: Vec::new(), ..self.clone() }
     }

@@ -161,7 +161,8 @@ impl Balances {
         let amount = net(fields[field].peek_sides(record));
         let margin = &mut self.margins[usize::from(self.days.is_some())];
         let is_summary = why == Skipped::Totals || why == Skipped::Excepted && totals::has_word_for_total(record);
-        if is_summary && totals::states_balance(record) {
+        let may_be_payment = why == Skipped::Excepted && amount != 0 && Some(amount) != balance;
+        if is_summary && totals::states_balance(record) && !may_be_payment {
             margin.stated.extend(balance.map(|balance| (record.line, balance)));
         }
         let trust = match why {

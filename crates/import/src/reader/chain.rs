@@ -99,13 +99,12 @@ impl Chain {
 
     /// Takes a line that is not imported.
     pub fn pass_over(&mut self, entry: Entry, trust: Trust) {
+        // The likeliest comes first. A balance that is brought forward may stand among the amounts too.
+        let signs = if entry.balance.is_some_and(|it| it != entry.amount) { [1, -1, 0] } else { [0, 1, -1] };
+        let has_direction = self.direction.is_some();
         let mut next = Vec::new();
         for mut reading in std::mem::take(&mut self.readings) {
-            let signs = match entry.balance {
-                Some(_) => [1, -1, 0],
-                None => [0, 1, -1],
-            };
-            for sign in signs.into_iter().filter(|&sign| sign >= 0 || self.direction.is_some()).collect::<Vec<_>>() {
+            for &sign in signs.iter().filter(|&&sign| sign >= 0 || has_direction) {
                 next.extend(self.follow(reading, entry, sign));
             }
             next.extend((trust == Trust::Unreadable).then(|| reading.adrift(entry.line)));

@@ -155,13 +155,13 @@ fn a_correction_that_staff_have_entered_is_not_made_again() {
 }
 
 #[test]
-fn a_second_computer_is_not_asked_again_about_a_funds_other_account() {
+fn a_funds_other_account_is_asked_about_once() {
     let (site, cards) = (openhand(""), MAPPING.replace("relief", "cards"));
     let lines = [(9, "Gift", 10), (8, "Gift", 10), (7, "Gift", 10)];
     let others = [lines[0], lines[1], (8, "Order", 3), lines[2], (7, "Order", 4)];
     expect_success(&import(&site, &cards, &statement(&others, 0), &[]), &[]);
     expect_success(&import(&site, MAPPING, &statement(&lines[..1], 0), &["--account", "new"]), &[]);
-    expect_success(&import_in(&site, "laptop", MAPPING, &statement(&lines, 1), &[]), &["other accounts' rows: 2"]);
+    expect_success(&import(&site, MAPPING, &statement(&lines, 1), &[]), &["other accounts' rows: 2"]);
     assert_eq!(pounds(&site, 1), 67);
 }
 
@@ -303,4 +303,31 @@ fn an_import_goes_on_after_the_table_has_gained_a_column() {
     // The first run may only learn that a transaction was signed for the old table.
     let outputs = [0, 1].map(|_| site.run(&command));
     expect_success(&outputs[1], &["4,000 rows imported"]);
+}
+
+#[test]
+fn an_export_that_begins_with_a_line_that_is_left_out_is_not_asked_about() {
+    let site = openhand("");
+    for (fund, first_end) in [(1, 2), (2, 4)] {
+        let mapping = mapping_of(fund) + "[except]\nDetails = 'Tents'";
+        expect_success(&import(&site, &mapping, &statement(&LINES[..first_end], 0), &[]), &[]);
+        let next = import(&site, &mapping, &statement(&LINES, 2), &[]);
+        assert!(next.code == 0 && !next.stderr.contains("could not be checked"), "{}", next.stderr);
+        assert_eq!(pounds(&site, fund), 1072);
+    }
+}
+
+#[test]
+fn two_equal_gifts_of_which_staff_have_entered_one_are_not_taken_for_two_accounts() {
+    let (site, lines) = (openhand(""), [(12, "Legacy", 1000), (10, "Gift", 10), (10, "Gift", 10), (8, "Gift", 10)]);
+    expect_success(&import(&site, MAPPING, &statement(&lines[..1], 0), &[]), &[]);
+    for (start, end) in [(1, 3), (3, 4)] {
+        let values = format!("{start}, 1, 1, 'donation', 1000, '{}'", date(lines[start].0));
+        site.sql(&format!("INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES ({values})"))
+            .expect("committed");
+        let text = statement(&lines[..end], start);
+        import(&site, MAPPING, &text, &[]).expect_complaint(&["--account same"]);
+        expect_success(&import(&site, MAPPING, &text, &["--account", "same"]), &["Kept 1"]);
+    }
+    assert_eq!(pounds(&site, 1), 1030);
 }

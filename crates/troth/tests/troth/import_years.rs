@@ -58,7 +58,7 @@ fn tell(site: &Site, seed: u64) {
         let events = [None, None, None, None, Corrected, Withdrawn, PostedLate, LostHome, NewMapping, Typed];
         let event = if export == 0 { None } else { *events.choose(rng).unwrap() };
         let is_correction = matches!(event, Corrected | Withdrawn | PostedLate);
-        let overlaps = export > 0 && (is_correction || rng.random_bool(0.5));
+        let mut overlaps = export > 0 && (is_correction || rng.random_bool(0.5));
         let first_day = if overlaps { bank[end - 1].0 + rng.random_range(2..6) } else { 0 };
         let start = if overlaps { bank.partition_point(|line| line.0 > first_day) } else { end };
         // A statement says nothing of the days before its first line.
@@ -74,7 +74,7 @@ fn tell(site: &Site, seed: u64) {
         }
         is_plain &= !matches!(event, NewMapping | Typed);
         end += rng.random_range(8..16);
-        let (home, text) = (homes.choose(rng).unwrap().clone(), statement(&bank[..end], start));
+        let (home, mut text) = (homes.choose(rng).unwrap().clone(), statement(&bank[..end], start));
         let mut story =
             format!("TROTH_SEED={seed} TROTH_SEEDS=1 replays it. Export {export}, {event:?}, {home}:\n{text}");
         let mut answers = Vec::<String>::new();
@@ -84,14 +84,16 @@ fn tell(site: &Site, seed: u64) {
             if output.code == 0 {
                 break;
             }
-            let is_routine = is_plain && !is_correction && (overlaps || informed.contains(&home));
+            // A home that remembers no balance cannot tell what has happened before the first line.
+            let is_routine = is_plain && !is_correction && informed.contains(&home);
             assert!(!is_routine && answers.len() < 2, "it asks too much. {story}");
             // No line of an export that goes on from the last is stored, unless staff have entered it.
-            let order = match (overlaps, event) {
-                (true, _) => &["--replace", "--add"][..],
-                (false, Typed) => &["--add"],
-                (false, _) => &["--add-all", "--add"],
-            };
+            if !overlaps && event == Typed {
+                text = statement(&bank[..end], bank.partition_point(|line| line.0 > bank[start].0 + 2));
+                overlaps = true;
+                continue;
+            }
+            let order = if overlaps { ["--replace", "--add"] } else { ["--add-all", "--add"] };
             let plan = order.iter().find_map(|flag| Some(format!("{flag}={}", plan_for(&output, flag)?)));
             answers.push(plan.unwrap_or("--account=same".into()));
         }
