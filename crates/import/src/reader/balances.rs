@@ -211,7 +211,9 @@ impl Balances {
         let may_be_plain = !unsigned.iter().any(Direction::is_stated);
         let chains = self.chains.iter().filter(|chain| first == last || chain.is_newest_first == (first > last));
         let chains = chains.filter(|chain| chain.direction.map_or(may_be_plain, |_| !self.has_signs));
-        let ends = chains.map(|chain| -> Result<Fit, u64> {
+        // If the rows fit in the order of the file, any fault is in the lines around them.
+        let is_in_order = chains.clone().any(Chain::is_whole);
+        let ends = chains.filter(|chain| chain.is_whole() || !is_in_order).map(|chain| -> Result<Fit, u64> {
             let reading = chain.end(!self.margins[usize::from(!chain.is_newest_first)].stated.is_empty())?;
             let edges = chain.edges(&reading);
             edges.map_or(Ok(()), |edges| self.check_margins(edges))?;
@@ -219,7 +221,7 @@ impl Balances {
             let direction = chain.direction.map(|n| (&self.directions[n], reading.signs));
             Ok(Fit { opening, changes: chain.changes(&reading), sign: chain.sign, direction, gap: reading.gap })
         });
-        let in_any_order = self.opening_in_any_order().filter(|_| may_be_plain).map(|opening| {
+        let in_any_order = self.opening_in_any_order().filter(|_| may_be_plain && !is_in_order).map(|opening| {
             self.check_margins([opening, opening + self.sums.values().sum::<Money>()])?;
             Ok(Fit { opening: Some(opening), changes: self.sums.clone(), sign: 1, direction: None, gap: None })
         });

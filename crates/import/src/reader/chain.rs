@@ -150,6 +150,10 @@ impl Chain {
         self.broken_at = self.broken_at.or(self.readings.is_empty().then_some(line));
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.broken_at.is_none()
+    }
+
     /// Call it after the last line. It returns the likeliest reading, or the line at which the last one has failed.
     /// The file `states_closing` if a line other than its rows has the balance after them.
     pub fn end(&self, states_closing: bool) -> Result<Reading, u64> {
