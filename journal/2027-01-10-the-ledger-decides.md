@@ -30,9 +30,9 @@ Where a mapping's filters keep the rows from adding up, the height at which this
 
 ## Figures
 
-The importer had 10,780 lines without tests, and has 12,255. The guesses that went were shorter than the checks that replace them.
+The importer had 10,780 lines without tests, and has 12,261. The guesses that went were shorter than the checks that replace them.
 
-A statement of 100,000 lines on four servers, once each, with debug builds on a machine whose load was over 100. Only the client's processor time means much.
+A statement of 100,000 lines on four servers, once each, with debug builds on a machine whose load was over 100. Only the client's processor time means much. The later build was from before the last three small changes.
 
 | | Before | After |
 |---|--:|--:|
@@ -43,7 +43,7 @@ A statement now reads all its owner's rows of its days, and not only those with 
 
 ## What is left
 
-- The stories of `import_years.rs` have split days, corrections, two computers, lost homes, changed mappings and typed rows. They have no kills, erasures, edits or changes of the schema, which only single tests cover. STORIES
+- The stories of `import_years.rs` have split days, corrections, two computers, lost homes, changed mappings and typed rows. They have no kills, erasures, edits or changes of the schema, which only single tests cover. On the final design, those 96 and 24 new ones all ended right, with eight exports each. The first run of the 96 had also shown two faults of the model: it forbade a question on a home that knew no balance, and it lacked the answer of importing an earlier export.
 - Without balances, a line that the bank withdraws or moves before an export's first day still passes. The files cannot tell it from a routine export, so `import_pairs.rs` still allows a few.
 - A file with ids of its own still needs no total, since demanding one would refuse every ordinary export of a database.
 - A home that remembers no balance can be asked whether a line has moved, even if its export merely overlaps.
