@@ -121,7 +121,7 @@ async fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Fo
         file::save(path, &entry.proposal, &reader.catalogue)?;
     }
     let (is_open, later) = (entry.status == Status::Open, reader.later_edits(&entry).await?);
-    let warning = reader.warning_of_sites(&entry).await?;
+    let warnings = reader.warnings(&entry).await?;
     if format == Format::Json {
         let approval =
             |one: &Approved| json!({"member": one.member, "key": one.key, "at": one.at, "counts": one.counts});
@@ -136,7 +136,7 @@ async fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Fo
             "member": entry.proposal.member,
             "expires_at": entry.proposal.expires_at,
             "changes": words::changes(&entry.proposal.changes, &reader.catalogue, &later),
-            "warnings": warning.as_slice(),
+            "warnings": warnings,
             "needed": is_open.then_some(reader.needed),
             "approvals": Vec::from_iter(entry.approvals.iter().map(approval)),
         });
@@ -145,7 +145,7 @@ async fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Fo
     let text = format!(
         "{}\n{}{}",
         words::proposal(id, &entry.proposal, &reader.catalogue, &later),
-        warning.as_deref().map(words::warning).unwrap_or_default(),
+        String::from_iter(warnings.iter().map(|one| words::warning(one))),
         words::status(&entry, reader.needed)
     );
     if format == Format::Csv { writeln!(io::stderr(), "{text}") } else { writeln!(io::stdout(), "{text}") }?;
@@ -160,20 +160,24 @@ async fn show(connect: &connect::Args, id: Hash, save: Option<&Path>, format: Fo
 
 async fn sign(connect: &connect::Args, id: Hash, key: &Path, from: Option<&Path>) -> Result<()> {
     let key = files::key(key)?;
-    let ((proposal, catalogue), warning) = match from {
-        Some(path) => (file::load(path, connect.network()?.id, id)?, None),
+    let ((proposal, catalogue), warnings) = match from {
+        Some(path) => {
+            let (proposal, catalogue) = file::load(path, connect.network()?.id, id)?;
+            let warnings = Vec::from_iter(file::warning(&proposal));
+            ((proposal, catalogue), warnings)
+        }
         None => {
             let mut reader = source::reader(connect).await?;
             let entry = reader.one(id).await?;
             ensure!(entry.status == Status::Open, "proposal {id} is {}, so it cannot be approved", entry.status.name());
             ensure!(reader.is_own_key(key.public()).await?, "only a member's own key can approve, and this is not one");
-            let warning = reader.warning_of_sites(&entry).await?;
-            ((entry.proposal, Catalogue::clone(&reader.catalogue)), warning)
+            let warnings = reader.warnings(&entry).await?;
+            ((entry.proposal, Catalogue::clone(&reader.catalogue)), warnings)
         }
     };
     let approval = Approval::new(&key, id);
     writeln!(io::stderr(), "{}", words::proposal(id, &proposal, &catalogue, &[]))?;
-    write!(io::stderr(), "{}", warning.as_deref().map(words::warning).unwrap_or_default())?;
+    write!(io::stderr(), "{}", String::from_iter(warnings.iter().map(|one| words::warning(one))))?;
     show::note(&format!(
         "Nothing has been sent. Pass the approval on only if you agree. Any member can then run: APPROVE '{id}' SIGNED BY '{approval}';"
     ));

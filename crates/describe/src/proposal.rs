@@ -1,6 +1,8 @@
 //! What a proposal changes, who has approved it, and whether it can still be enacted.
 
 mod alterations;
+mod capacity;
+mod erasures;
 mod fetch;
 mod precedents;
 pub mod words;

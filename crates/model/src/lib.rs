@@ -91,6 +91,7 @@ pub use signing::{BadKey, PublicKey, SecretKey, Signature};
 pub use time::{Period, Timestamp};
 pub use transaction::{
     SignedTransaction, Statement, Transaction,
+    capacity::{CAPACITY_DAYS, QUOTA_BYTES_PER_WEIGHT, capacity_needed, most_memory_for},
     claim::{Balance, Claim, Figure, Guard, Unmet},
     consent::Consent,
     governance::{Approval, Change, Governance, Proposal, Vote, supermajority},

@@ -1,5 +1,6 @@
 //! What a member signs to change the tables.
 
+pub(crate) mod capacity;
 pub(crate) mod claim;
 pub(crate) mod consent;
 pub(crate) mod governance;

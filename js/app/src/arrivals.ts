@@ -6,7 +6,7 @@
 import { type Sql, sql } from "troth";
 import { VERSION } from "./aliases";
 import type { Ask } from "./checked";
-import { type Entry, inBatches } from "./ledger";
+import { type Entry, entryColumns, inBatches } from "./ledger";
 import { trusted } from "./trust";
 
 const FIRST_ROWS = 8;
@@ -88,7 +88,7 @@ async function arrivalsAmong(ask: Ask, scope: Sql, writes: Write[]): Promise<Arr
     inBatches(among, (list) =>
       ask.history<Entry & { version: bigint }>(
         (last) => sql`
-        SELECT *, _since AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL WHERE id IN (${list}) AND _since <= ${last} AND ${where}`,
+        SELECT ${entryColumns()}, _since AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL WHERE id IN (${list}) AND _since <= ${last} AND ${where}`,
       ),
     );
   const outside = await versions(ids, sql`_until <= ${await ask.lastVersion()} AND NOT (${scope})`);
@@ -119,7 +119,7 @@ export async function replacements(ask: Ask, scope: Sql, writes: Pick<Write, "ve
 async function unmatched(ask: Ask, where: Sql, writes: Pick<Write, "version">[], end: Sql, otherEnd: Sql) {
   const select = (end: Sql, where: Sql) =>
     ask.history<Entry & Write>(
-      () => sql`SELECT *, ${end} AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL WHERE ${where}`,
+      () => sql`SELECT ${entryColumns()}, ${end} AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL WHERE ${where}`,
     );
   const versions = writes.map(({ version }) => version).filter((version) => version > 0n);
   const rows = await inBatches(versions, (list) => select(end, sql`${where} AND ${end} IN (${list})`));

@@ -15,6 +15,7 @@ import { unprefixed } from "./aliases";
 import { Cell, useCell } from "./cell";
 import { elapsedMs } from "./clock";
 import { VERSIONS_PER_BLOCK } from "./cutoffs";
+import { readingMarks } from "./erasure";
 import { rememberServer } from "./head-start";
 import { noteLedgerTime } from "./ledger-time";
 import { witness } from "./lies";
@@ -146,14 +147,16 @@ export const usePresent = <T>(question: Question<T>, subject: string, extent?: u
 /** The first statement is about the present. The others wait for it, and are about its height. */
 export function atOneHeight(warrants: Grounds[], options: PageOptions, takesLastKnown = false): Ask {
   let first: Promise<Grounds> | undefined;
-  async function read<Row>(statement: Sql) {
+  async function read<Row>(statement: () => Sql) {
     const method = !takesLastKnown ? "query" : warrants.every(isWarrant) ? "queryOrLastKnown" : "lastKnown";
-    const answer = await witness<Answer<Row> | LastKnown<Row>>(trusted.phone[method]<Row>(statement, options));
+    const answer = await readingMarks(() =>
+      witness<Answer<Row> | LastKnown<Row>>(trusted.phone[method]<Row>(statement(), options)),
+    );
     return { rows: unprefixed(answer.rows), warrant: "warrant" in answer ? answer.warrant : answer.lastKnown };
   }
   async function query<Row>(statement: (asOf: Sql) => Sql, height?: bigint) {
     const asOf = height === undefined ? sql`` : sql`FOR SYSTEM_TIME AS OF HEIGHT ${height}`;
-    const answer = await read<Row>(statement(asOf));
+    const answer = await read<Row>(() => statement(asOf));
     if (answer.warrant.asOf !== (height ?? answer.warrant.asOf)) throw new Error("this view's parts are of two blocks");
     warrants.push(answer.warrant);
     if (height === undefined && isWarrant(answer.warrant)) noteLedgerTime(answer.warrant.time);
@@ -166,7 +169,7 @@ export function atOneHeight(warrants: Grounds[], options: PageOptions, takesLast
   }
   async function history<Row>(statement: (last: bigint) => Sql) {
     const last = await lastVersion();
-    const answer = await read<Row>(statement(last));
+    const answer = await read<Row>(() => statement(last));
     if (answer.warrant.asOf < last / VERSIONS_PER_BLOCK)
       throw new Error("this view's history is older than its figures");
     warrants.push(answer.warrant);

@@ -36,7 +36,8 @@ function textCell(text: string): string {
     const isProse = offset > 0 && !CAN_ACT.test(piece) && /[\p{L} %]/u.test(piece.trim());
     return STARTS_FORMULA.test(piece) && !isProse ? `'${piece}` : piece;
   });
-  return guarded.replace(/^[\t\r\n]/, "'$&");
+  const isTakenForNumber = /^\s*\p{Nd}+\s*$/u.test(text);
+  return isTakenForNumber || /^[\t\r\n]/.test(guarded) ? `'${guarded}` : guarded;
 }
 
 function looksLikeValue(text: string): boolean {

@@ -5,7 +5,8 @@ import { type RowChange, type Subscription, sql } from "troth";
 import { Cell } from "./cell";
 import { isIdle } from "./checked";
 import { balanceOf, type Entry, ofFund } from "./ledger";
-import { note, witness } from "./lies";
+import { note } from "./lies";
+import { remember } from "./remember";
 import { trusted } from "./trust";
 
 const FUNDS_MAX = 5;
@@ -16,8 +17,6 @@ const NO_NEWS = { added: 0, changed: 0, deleted: 0, cents: 0n };
 
 export interface Followed {
   fund: bigint;
-  /** It is asked for with the first news. */
-  name?: string;
   /** `news` counts what happened to entries above `seen`, up to `height`. */
   seen: bigint;
   height: bigint;
@@ -51,7 +50,8 @@ export function follow(fund: bigint, seen: bigint) {
       `this phone can follow ${FUNDS_MAX} funds, and follows funds ${followed.value.map(({ fund }) => fund).join(", ")}`,
     );
   }
-  localStorage.removeItem(historyKey(fund));
+  // The height of news is of the subscription's history, so that stays with it.
+  if (!followed.value.some((one) => one.fund === fund)) localStorage.removeItem(historyKey(fund));
   localStorage.setItem(prefix() + fund, `${seen}`);
   load();
 }
@@ -101,12 +101,11 @@ async function listen(one: Followed) {
     const statement = sql`SELECT * FROM entries WHERE ${ofFund(one.fund)}`;
     const history = localStorage.getItem(historyKey(one.fund)) ?? undefined;
     changes = await trusted.phone.watch<Entry>(statement, { after: one.height, history, signal });
-    if (changes.history !== trusted.phone.network) localStorage.setItem(historyKey(one.fund), changes.history);
+    remember(historyKey(one.fund), changes.history);
     for await (const change of changes) {
       addNews(one, change);
       noteProgress();
       announce();
-      if (one.name === undefined) findName(one);
     }
   } catch (error) {
     if (signal.aborted) return;
@@ -119,17 +118,6 @@ async function listen(one: Followed) {
     clearInterval(timer);
     one.running = undefined;
   }
-}
-
-/** The news does not wait for it. After a failure, the next news asks again. */
-async function findName(one: Followed) {
-  one.name = "";
-  const asking = trusted.phone.query<{ name: string }>(sql`SELECT name FROM funds WHERE id = ${one.fund}`);
-  one.name = await witness(asking).then(
-    ({ rows }) => rows[0]?.name ?? "",
-    () => undefined,
-  );
-  announce();
 }
 
 const effectOf = (rows: readonly Entry[]) =>

@@ -3,6 +3,7 @@
 import { type Sql, sql } from "troth";
 import { prefixed, quoted, VERSION } from "./aliases";
 import type { Ask, AskAsOf } from "./checked";
+import { markInGroup, markOf, readable, shownName, type Text } from "./erasure";
 import { money, signedMoney } from "./money";
 
 /** The most values in one `IN`, so that a request stays small however long a list is. */
@@ -13,8 +14,8 @@ export type Kind = "donation" | "payment";
 export interface Fund {
   id: bigint;
   charity: bigint;
-  name: string;
-  charityName?: string;
+  name: Text;
+  charityName?: Text;
 }
 
 export interface Entry {
@@ -25,7 +26,7 @@ export interface Entry {
   amount: bigint;
   at: Date;
   party: bigint;
-  memo: string;
+  memo: Text;
   /** The form has these only on a network with names. */
   category?: bigint;
   country?: bigint;
@@ -60,7 +61,7 @@ export interface Grant {
   revoked: boolean;
 }
 
-export const fundName = ({ id, name }: Pick<Fund, "id" | "name">) => name.trim() || `Fund ${id}`;
+export const fundName = ({ id, name }: Pick<Fund, "id" | "name">) => shownName(`Fund ${id}`, name);
 export const kindName = (kind: string) => kind.charAt(0).toUpperCase() + kind.slice(1);
 /** A proposal can add other kinds, and the app cannot know which way those move money. */
 export const isInBalance = (kind: string) => kind === "donation" || kind === "payment";
@@ -78,6 +79,9 @@ export const balanceOf = (totals: Total[]) => sumOf(totals, "donation") - sumOf(
 export const balanceOfFund = (totals: (Total & { fund: bigint })[], id: bigint) =>
   balanceOf(totals.filter(({ fund }) => fund === id));
 
+export const entryColumns = () => sql`*${markOf("memo")}`;
+const fundColumns = () => sql`id, charity, name${markOf("name")}`;
+
 export const ofFund = (fund: bigint) => sql`entries.fund = ${fund}`;
 export const ofDonor = (donor: bigint) => sql`entries.party = ${donor} AND entries.kind = 'donation'`;
 
@@ -85,15 +89,15 @@ export const ofDonor = (donor: bigint) => sql`entries.party = ${donor} AND entri
 export const funds = (ask: Ask, limit?: number) =>
   ask<Fund>(
     (asOf) =>
-      sql`SELECT id, charity, name FROM funds ${asOf} ORDER BY charity, id ${limit ? sql`LIMIT ${limit}` : sql``}`,
+      sql`SELECT ${fundColumns()} FROM funds ${asOf} ORDER BY charity, id ${limit ? sql`LIMIT ${limit}` : sql``}`,
   );
 
 export const fundsOf = (ask: Ask, charity: bigint) =>
-  ask<Fund>((asOf) => sql`SELECT id, charity, name FROM funds ${asOf} WHERE charity = ${charity} ORDER BY id`);
+  ask<Fund>((asOf) => sql`SELECT ${fundColumns()} FROM funds ${asOf} WHERE charity = ${charity} ORDER BY id`);
 
 export const fundsNumbered = async (ask: Ask, ids: bigint[]) =>
   ids.length
-    ? ask<Fund>((asOf) => sql`SELECT id, charity, name FROM funds ${asOf} WHERE id IN (${sql.list([...new Set(ids)])})`)
+    ? ask<Fund>((asOf) => sql`SELECT ${fundColumns()} FROM funds ${asOf} WHERE id IN (${sql.list([...new Set(ids)])})`)
     : [];
 
 export const charities = (ask: Ask) =>
@@ -119,26 +123,29 @@ export const totalsByFund = async (ask: Ask, ids: bigint[]) =>
 export async function overview(ask: Ask, id: bigint) {
   const rows = await ask<Fund & Total & { month: Date }>(
     (asOf) => sql`
-    SELECT f.id, f.charity, f.name, month(at) AS month, ${TOTAL}
+    SELECT f.id, f.charity, f.name${markOf("f.name")}, month(at) AS month, ${TOTAL}
     FROM funds ${asOf} f LEFT JOIN entries e ON e.fund = f.id
-    WHERE f.id = ${id} GROUP BY f.id, f.charity, f.name, month(at), kind`,
+    WHERE f.id = ${id} GROUP BY f.id, f.charity, f.name${markInGroup("f.name")}, month(at), kind`,
   );
   return { fund: rows[0] as Fund | undefined, totals: rows.filter(({ kind }) => kind !== null) };
 }
 
 export const entries = (ask: Ask, where: Sql, order: Sql, limit: number) =>
   ask<Entry & { version: bigint }>(
-    (asOf) => sql`SELECT *, _since AS ${VERSION} FROM entries ${asOf} WHERE ${where} ORDER BY ${order} LIMIT ${limit}`,
+    (asOf) =>
+      sql`SELECT ${entryColumns()}, _since AS ${VERSION} FROM entries ${asOf} WHERE ${where} ORDER BY ${order} LIMIT ${limit}`,
   );
 
 export const entriesNumbered = (ask: Ask, ids: bigint[]) =>
-  inBatches(ids, (list) => ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE id IN (${list})`));
+  inBatches(ids, (list) =>
+    ask<Entry>((asOf) => sql`SELECT ${entryColumns()} FROM entries ${asOf} WHERE id IN (${list})`),
+  );
 
-/** Newest first. `table` is `entries` or `funds`. */
-export function everyVersion(table: Sql, id: bigint, nameFor = prefixed) {
+/** Newest first. `table` is `entries` or `funds`, which `marks` call `t`. */
+export function everyVersion(table: Sql, id: bigint, marks: Sql, nameFor = prefixed) {
   const as = (name: keyof Version) => sql`AS ${quoted(nameFor(name))}`;
   return sql`
-SELECT t.*, t._since ${as("since")}, t._until ${as("until")}, height(t._since) ${as("height")}, height(t._until) ${as("ended")},
+SELECT t.*${marks}, t._since ${as("since")}, t._until ${as("until")}, height(t._since) ${as("height")}, height(t._until) ${as("ended")},
   r.member ${as("writer")}, k.staff ${as("staff")}, r.at ${as("written")}
 FROM ${table} FOR SYSTEM_TIME ALL t
 LEFT JOIN troth_receipts r ON r._since = t._since
@@ -161,7 +168,7 @@ export const isCharity = async (ask: Ask, charity: bigint) =>
 export function insertion(entry: Entry): Sql {
   const { id, charity, fund, kind, amount, at, party, memo, category = 0n, country = 0n, reverses } = entry;
   const columns = sql`id, charity, fund, kind, amount, at, party, memo, category, country`;
-  const values = sql.list([id, charity, fund, kind, amount, at, party, memo, category, country]);
+  const values = sql.list([id, charity, fund, kind, amount, at, party, readable(memo) ?? "", category, country]);
   if (typeof reverses !== "bigint") return sql`INSERT INTO entries (${columns}) VALUES (${values})`;
   return sql`INSERT INTO entries (${columns}, reverses, reversed_amount, reversed_at)
       VALUES (${values}, ${sql.list([reverses, -amount, entry.reversed_at ?? null])})`;

@@ -5,21 +5,22 @@
 
 import { type Sql, sql, TrothError } from "troth";
 import type { Ask, AskAsOf } from "./checked";
+import { isSameText, markOf, type Text } from "./erasure";
 import { type Entry, type Fund, inBatches } from "./ledger";
 import { trusted } from "./trust";
 
 export interface Name {
   id: bigint;
-  name: string;
+  name: Text;
 }
 
 /** What a payee or a category is called in one entry. */
 export interface Naming {
-  name: string;
+  name: Text;
   /** Whether it had no name yet when the entry was written. */
   isLate?: boolean;
   /** Its newest name, if that is another. */
-  now?: string;
+  now?: Text;
 }
 
 export interface EntryNames {
@@ -37,21 +38,27 @@ type Table = "charities" | "payees" | "categories";
 type Written = Entry & { version: bigint };
 type NameVersion = Name & { charity: bigint; since: bigint };
 
+const nameColumns = () => sql`id, name${markOf("name")}`;
+
 /** Like all that follows, it is current only after the question's first answer. */
 export const hasNames = () => trusted.phone.hasTable("payees");
 
-export async function charityNames(ask: Ask, ids: bigint[]): Promise<Map<bigint, string>> {
+export async function charityNames(ask: Ask, ids: bigint[]): Promise<Map<bigint, Text>> {
   const rows = await ifThereIs("charities", (table) =>
-    inBatches(ids, (list) => ask<Name>((asOf) => sql`SELECT id, name FROM ${table} ${asOf} WHERE id IN (${list})`)),
+    inBatches(ids, (list) =>
+      ask<Name>((asOf) => sql`SELECT ${nameColumns()} FROM ${table} ${asOf} WHERE id IN (${list})`),
+    ),
   );
   return new Map(rows.map(({ id, name }) => [id, name]));
 }
 
 /** The present names of some of one charity's payees. */
-export async function payeeNames(ask: Ask, charity: bigint, ids: bigint[]): Promise<Map<bigint, string>> {
+export async function payeeNames(ask: Ask, charity: bigint, ids: bigint[]): Promise<Map<bigint, Text>> {
   const rows = await ifThereIs("payees", (table) =>
     inBatches(ids, (list) =>
-      ask<Name>((asOf) => sql`SELECT id, name FROM ${table} ${asOf} WHERE charity = ${charity} AND id IN (${list})`),
+      ask<Name>(
+        (asOf) => sql`SELECT ${nameColumns()} FROM ${table} ${asOf} WHERE charity = ${charity} AND id IN (${list})`,
+      ),
     ),
   );
   return new Map(rows.map(({ id, name }) => [id, name]));
@@ -70,12 +77,14 @@ export async function namesOfCharity(ask: Ask, id: bigint) {
     ifThereIs("charities", (table) =>
       ask.history<Name>(
         (last) =>
-          sql`SELECT id, name FROM ${table} FOR SYSTEM_TIME ALL WHERE id = ${id} AND _since <= ${last} ORDER BY _since DESC`,
+          sql`SELECT ${nameColumns()} FROM ${table} FOR SYSTEM_TIME ALL WHERE id = ${id} AND _since <= ${last} ORDER BY _since DESC`,
       ),
     ),
   ]);
   const name = present.get(id);
-  return { name, former: [...new Set(rows.map((row) => row.name))].filter((other) => other !== name) };
+  const names = rows.map((row) => row.name);
+  const isFirst = (one: Text, place: number) => names.findIndex((other) => isSameText(one, other)) === place;
+  return { name, former: names.filter((other, place) => isFirst(other, place) && !isSameText(other, name)) };
 }
 
 /** `version` is that of each entry's own write. */
@@ -87,12 +96,12 @@ export async function withNames<Row extends Written>(ask: Ask, rows: Row[]): Pro
   return rows.map((row) => ({ ...row, names: { payee: payeeOf(row), category: categoryOf(row) } }));
 }
 
-export async function choicesOf(ask: Ask, charity: bigint, known?: Choices): Promise<Choices | undefined> {
+export async function choicesOf(ask: Ask, charity: bigint, known: Choices["payees"]): Promise<Choices | undefined> {
   if (!(await hasNames())) return undefined;
   const [payees, categories] = await Promise.all([
-    presentPayees(ask, charity, known?.payees),
+    presentPayees(ask, charity, known),
     ifThereIs("categories", (table) =>
-      ask<Name>((asOf) => sql`SELECT id, name FROM ${table} ${asOf} WHERE charity = ${charity} ORDER BY id`),
+      ask<Name>((asOf) => sql`SELECT ${nameColumns()} FROM ${table} ${asOf} WHERE charity = ${charity} ORDER BY id`),
     ),
   ]);
   return { payees, categories };
@@ -105,7 +114,7 @@ export async function presentPayees(ask: AskAsOf, charity: bigint, known: Choice
   const added = await ifThereIs("payees", (table) =>
     ask<Name & { since: bigint }>(
       (asOf) =>
-        sql`SELECT id, name, _since AS since FROM ${table} ${asOf} WHERE charity = ${charity} ${isNew} ORDER BY _since`,
+        sql`SELECT ${nameColumns()}, _since AS since FROM ${table} ${asOf} WHERE charity = ${charity} ${isNew} ORDER BY _since`,
     ),
   );
   const renamed = new Set(added.map(({ id }) => id));
@@ -119,7 +128,7 @@ async function namings(ask: Ask, name: Table, rows: Written[], idOf: (entry: Ent
       (ids) =>
         ask.history<NameVersion>(
           (last) => sql`
-          SELECT charity, id, name, _since AS since FROM ${table} FOR SYSTEM_TIME ALL
+          SELECT charity, ${nameColumns()}, _since AS since FROM ${table} FOR SYSTEM_TIME ALL
           WHERE charity = ${charity} AND id IN (${ids}) AND _since <= ${last} ORDER BY _since`,
         ),
     );
@@ -130,7 +139,9 @@ async function namings(ask: Ask, name: Table, rows: Written[], idOf: (entry: Ent
   return (entry: Written): Naming | undefined => {
     const own = versions.filter(({ charity, id }) => charity === entry.charity && id === idOf(entry));
     const [then, now] = [own.findLast(({ since }) => since <= entry.version) ?? own[0], own.at(-1)?.name];
-    return then && { name: then.name, isLate: then.since > entry.version, now: now === then.name ? undefined : now };
+    return (
+      then && { name: then.name, isLate: then.since > entry.version, now: isSameText(now, then.name) ? undefined : now }
+    );
   };
 }
 

@@ -3,8 +3,9 @@
 
 import { type Sql, sql } from "troth";
 import type { Ask, AskAsOf } from "./checked";
+import { isErased, readable } from "./erasure";
 import { type Filter, fromFirstDay, isWithinDates } from "./filter";
-import { countOf, type Entry, entriesNumbered, inBatches, type Total, totals } from "./ledger";
+import { countOf, type Entry, entriesNumbered, entryColumns, inBatches, type Total, totals } from "./ledger";
 import { parseNumber } from "./money";
 
 export const MEMO_PREFIX = "Reversal of entry ";
@@ -15,6 +16,7 @@ export const reversalTotals = (ask: Ask, where: Sql) => totals(ask, sql`${where}
 
 export function namedId({ reverses, memo }: Entry): bigint | undefined {
   if (reverses !== undefined) return reverses ?? undefined;
+  if (isErased(memo)) return undefined;
   const id = parseNumber(memo.slice(MEMO_PREFIX.length));
   return id !== undefined && memo === reversalMemo(id) ? id : undefined;
 }
@@ -41,7 +43,7 @@ export async function reversalsOf(ask: Ask, rows: Entry[]): Promise<Map<bigint, 
           ? sql`fund IN (${each(({ fund }) => fund)}) AND amount IN (${each(({ amount }) => -amount)})
               AND memo IN (${each(({ id }) => reversalMemo(id))})`
           : sql`reverses IN (${ids})`;
-      return ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE ${namesOne}`);
+      return ask<Entry>((asOf) => sql`SELECT ${entryColumns()} FROM entries ${asOf} WHERE ${namesOne}`);
     },
   );
   return new Map(
@@ -54,7 +56,9 @@ export async function reversalsOf(ask: Ask, rows: Entry[]): Promise<Map<bigint, 
 
 /** A reversal may have been drafted offline. This fits it to its entry as that is now, unless it would no longer cancel that. */
 export async function completeReversal(ask: AskAsOf, reversal: Entry): Promise<Entry | undefined> {
-  const [entry] = await ask<Entry>(() => sql`SELECT * FROM entries WHERE id = ${namedId(reversal) ?? null}`);
+  const [entry] = await ask<Entry>(
+    () => sql`SELECT ${entryColumns()} FROM entries WHERE id = ${namedId(reversal) ?? null}`,
+  );
   if (!entry || !cancels(reversal, entry)) return undefined;
   const { party, category, country } = entry;
   const link = entry.reverses === undefined ? {} : { reverses: entry.id, reversed_at: entry.at };
@@ -65,7 +69,7 @@ export async function completeReversal(ask: AskAsOf, reversal: Entry): Promise<E
 export function soleReversal(entry: Entry): Sql[] {
   const { fund, kind, amount, memo, reverses } = entry;
   if (reverses !== undefined || amount >= 0n) return [];
-  const same = sql`fund = ${fund} AND kind = ${kind} AND amount = ${amount} AND memo = ${memo}`;
+  const same = sql`fund = ${fund} AND kind = ${kind} AND amount = ${amount} AND memo = ${readable(memo) ?? null}`;
   return [sql`ASSERT (SELECT count(*) FROM entries WHERE ${same}) = 1`];
 }
 
@@ -77,7 +81,9 @@ export async function datedReversals(ask: Ask, where: Sql, rowsMax: number): Pro
   const count = countOf(await reversalTotals(ask, where));
   if (!count) return [];
   if (count > rowsMax) return "too many";
-  const reversals = await ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE ${where} AND amount < 0`);
+  const reversals = await ask<Entry>(
+    (asOf) => sql`SELECT ${entryColumns()} FROM entries ${asOf} WHERE ${where} AND amount < 0`,
+  );
   const undated = reversals.flatMap((reversal) => (reversal.reversed_at ? [] : (namedId(reversal) ?? [])));
   const entries = new Map(
     (await entriesNumbered(ask, undated)).map((entry) => [entry.id as bigint | undefined, entry]),
@@ -91,11 +97,12 @@ export async function datedReversals(ask: Ask, where: Sql, rowsMax: number): Pro
 
 /** The reversals of a donor's gifts that were recorded under another number, which closed books do not allow. */
 export async function strayReversals(ask: Ask, where: Sql, rowsMax: number): Promise<Dated[] | "too many"> {
-  const first = (where: Sql) => ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE ${where} LIMIT 1`);
+  const first = (where: Sql) =>
+    ask<Entry>((asOf) => sql`SELECT ${entryColumns()} FROM entries ${asOf} WHERE ${where} LIMIT 1`);
   const [gift] = await first(where);
   if (!gift || gift.reverses !== undefined || !(await first(sql`kind = 'donation' AND amount < 0`)).length) return [];
   if (countOf(await totals(ask, where)) > rowsMax) return "too many";
-  const gifts = await ask<Entry>((asOf) => sql`SELECT * FROM entries ${asOf} WHERE ${where}`);
+  const gifts = await ask<Entry>((asOf) => sql`SELECT ${entryColumns()} FROM entries ${asOf} WHERE ${where}`);
   const reversals = await reversalsOf(ask, gifts);
   return gifts.flatMap(({ id, party, at }) =>
     (reversals.get(id) ?? []).filter((row) => row.party !== party).map((row) => ({ ...row, entryAt: at })),

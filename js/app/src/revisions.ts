@@ -8,7 +8,8 @@ import { VERSION } from "./aliases";
 import { arrivals } from "./arrivals";
 import type { Ask } from "./checked";
 import { type Cutoff, cutoffsOf, isBackDated } from "./cutoffs";
-import { type Entry, inBatches } from "./ledger";
+import { erasureCount } from "./erasure";
+import { type Entry, entryColumns, inBatches } from "./ledger";
 import { trusted } from "./trust";
 
 export interface Writer {
@@ -17,11 +18,11 @@ export interface Writer {
   at: Date;
 }
 
-export type Mark = "Changed" | "Deleted" | "Back-dated" | "Reversed";
+export type Mark = "Changed" | "Deleted" | "Erased" | "Back-dated" | "Reversed";
 
 export interface Revision {
   mark: Mark;
-  /** The version of the transaction that made it. */
+  /** The version of the transaction that made it, or 0 for an erasure. */
   version: bigint;
   /** For a change or a deletion, the entry as it was before. */
   entry: Entry;
@@ -32,35 +33,43 @@ export interface Revision {
 }
 
 export interface Revisions {
-  /** Changes and deletions, and then back-dated entries, which are common and would bury them. Both are newest first. */
+  /** Changes and deletions, erased memos, and then back-dated entries, which are common and would bury them. All are newest first. */
   newest: Revision[];
   hasMore: boolean;
   /** Whether any entry was ever changed or deleted, also beyond `newest`. */
   hasRewrites: boolean;
   /** Whether the search for entries that were moved here was finished. */
   hasAllArrivals: boolean;
+  /** Whether any memo was erased. It is missing if that search was not finished. */
+  hasErasures?: boolean;
   cutoffs: Cutoff[];
 }
 
 type Versioned = Entry & { version: bigint };
 
-/** `rowsMax` limits the search for entries that were moved here. */
+/** `rowsMax` limits the searches for entries that were moved here, and for erased memos. */
 export async function revisions(ask: Ask, scope: Sql, limit: number, rowsMax: number): Promise<Revisions> {
-  const [{ found, hasAllArrivals }, { cutoffs, late }] = await Promise.all([
+  const [{ found, hasAllArrivals }, { cutoffs, late }, erased] = await Promise.all([
     rewrites(ask, scope, limit + 1, rowsMax),
     backDated(ask, scope, limit + 1),
+    erasures(ask, scope, rowsMax),
   ]);
   // A change to an old entry is also a late write. Late writes are shown only once every change is known.
   const changes = new Set(found.map(({ version, entry }) => `${version} ${entry.id}`));
-  const all = [...found, ...late.filter(({ version, entry }) => !changes.has(`${version} ${entry.id}`))];
+  const all = [
+    ...found,
+    ...(erased ?? []),
+    ...late.filter(({ version, entry }) => !changes.has(`${version} ${entry.id}`)),
+  ];
   const shown = all.slice(0, limit);
-  const writerOf = await writers(ask, shown);
+  const writerOf = await writers(ask, shown.filter(hasReceipt));
   const newest = shown.map((revision) => ({ ...revision, writer: writerOf(revision.version) }));
   return {
     newest,
     hasMore: all.length > limit,
     hasRewrites: found.length > 0,
     hasAllArrivals,
+    hasErasures: erased && erased.length > 0,
     cutoffs,
   };
 }
@@ -104,7 +113,7 @@ export async function marks(ask: Ask, rows: Versioned[], { cutoffs }: Revisions)
 async function rewritten(ask: Ask, scope: Sql, limit: number): Promise<Revision[]> {
   const ended = await ask.history<Versioned>(
     (last) => sql`
-    SELECT *, _until AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL
+    SELECT ${entryColumns()}, _until AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL
     WHERE ${scope} AND _until <= ${last} ORDER BY _until DESC, id LIMIT ${limit}`,
   );
   const successors = await inBatches(
@@ -113,7 +122,7 @@ async function rewritten(ask: Ask, scope: Sql, limit: number): Promise<Revision[
       const versions = new Set(ended.filter(({ id }) => batch.includes(id)).map(({ version }) => version));
       return ask.history<Versioned>(
         () => sql`
-        SELECT *, _since AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL
+        SELECT ${entryColumns()}, _since AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL
         WHERE id IN (${ids}) AND _since IN (${sql.list([...versions])})`,
       );
     },
@@ -123,6 +132,14 @@ async function rewritten(ask: Ask, scope: Sql, limit: number): Promise<Revision[
     const after = byVersion.get(`${entry.version} ${entry.id}`);
     return { mark: after ? "Changed" : "Deleted", version: entry.version, entry, after };
   });
+}
+
+async function erasures(ask: Ask, scope: Sql, rowsMax: number): Promise<Revision[] | undefined> {
+  // The schema is current only after the question's first answer.
+  await ask.lastVersion();
+  const count = await erasureCount(ask);
+  const found = count ? await (await import("./erased-memos")).erasedMemos(ask, scope, count, rowsMax) : [];
+  return found === "too many" ? undefined : found.map((entry) => ({ mark: "Erased", version: 0n, entry }));
 }
 
 /** It reads old versions too, or a later change of the memo would hide that an entry was back-dated. */
@@ -146,7 +163,7 @@ async function backDated(ask: Ask, scope: Sql, limit: number) {
     .reduce((all, term) => sql`${all} OR ${term}`);
   const rows = await ask.history<Versioned>(
     (last) => sql`
-    SELECT *, _since AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL
+    SELECT ${entryColumns()}, _since AS ${VERSION} FROM entries FOR SYSTEM_TIME ALL
     WHERE ${scope} AND _since <= ${last} AND (${isLate}) ORDER BY _since DESC, id LIMIT ${limit}`,
   );
   return { cutoffs, late: rows.map((entry): Revision => ({ mark: "Back-dated", version: entry.version, entry })) };

@@ -1,5 +1,6 @@
 // Finds funds by anything that their labels show, however it is typed.
 
+import { readable } from "./erasure";
 import type { Fund } from "./ledger";
 
 /** Letters that Unicode does not split into a plain letter and an accent. */
@@ -15,8 +16,8 @@ export function searchFunds(funds: Fund[], query: string): Fund[] {
   const isNumber = (word: string, number: bigint) => /^-?\d+$/.test(word) && BigInt(word) === number;
 
   function matches(fund: Fund) {
-    if (!words.length) return fold(fund.name).includes(sought);
-    const name = [fund.name, fund.charityName ?? ""].map((text) => wordsOf(fold(text)).join("")).join(" ");
+    if (!words.length) return fold(readable(fund.name) ?? "").includes(sought);
+    const name = [fund.name, fund.charityName].map((text) => wordsOf(fold(readable(text) ?? "")).join("")).join(" ");
     if (words.every((word) => name.includes(word))) return true;
     return (
       numbered.every(([, what, number = ""]) => isNumber(number, what === "fund" ? fund.id : fund.charity)) &&

@@ -16,19 +16,21 @@ export async function statementFile(
   filter: Filter,
   signal: AbortSignal,
 ): Promise<Saved> {
-  const { has, savedName } = await columnsOf(sql`entries`, signal);
+  const { has, savedName, marksOf } = await columnsOf(sql`entries`, signal);
   const ask = atOneHeight([], { signal, cached: false });
   await ask(() => sql`SELECT id FROM entries LIMIT 1`);
-  const column = savedName("reversed_by");
+  const [columns, column] = [sql`entries.*${marksOf(sql`entries`)}`, savedName("reversed_by")];
   const [present, past] = await Promise.all([
-    has("reverses") ? underClosedBooks(scope, filter, column) : underOpenBooks(ask, scope, of, filter, column),
-    endedVersions(ask, scope, savedName),
+    has("reverses")
+      ? underClosedBooks(scope, filter, columns, column)
+      : underOpenBooks(ask, scope, of, filter, columns, column),
+    endedVersions(ask, scope, columns, savedName),
   ]);
   return { ...present, past };
 }
 
-function underClosedBooks(scope: Sql, filter: Filter, column: string): Saved {
-  const statement = sql`SELECT entries.*, r.id AS ${quoted(column)} FROM entries
+function underClosedBooks(scope: Sql, filter: Filter, columns: Sql, column: string): Saved {
+  const statement = sql`SELECT ${columns}, r.id AS ${quoted(column)} FROM entries
     LEFT JOIN entries r ON r.reverses = entries.id AND r.charity = entries.charity
     WHERE ${condition(scope, filter)} ORDER BY ${ordering(filter)}`;
   return { statement };
@@ -39,13 +41,14 @@ async function underOpenBooks(
   scope: Sql,
   of: "fund" | "donor",
   filter: Filter,
+  columns: Sql,
   column: string,
 ): Promise<Saved> {
   const strays = of === "donor" ? await strayReversals(ask, condition(scope, filter), Infinity) : [];
   const where = withStrays(condition(scope, filter), strays, filter);
   const order = sql`ORDER BY ${ordering(filter)}`;
   const entries = sql`entries FOR SYSTEM_TIME AS OF HEIGHT ${(await ask.lastVersion()) / VERSIONS_PER_BLOCK}`;
-  const statement = sql`SELECT * FROM ${entries} WHERE ${where} ${order}`;
+  const statement = sql`SELECT ${columns} FROM ${entries} WHERE ${where} ${order}`;
   const funds = await ask<Entry>((asOf) => sql`SELECT fund FROM entries ${asOf} WHERE ${scope} GROUP BY fund`);
   if (!funds.length) return { statement };
   const isReversal = sql`${fromFirstDay(sql`entries.fund IN (${sql.list(funds.map(({ fund }) => fund))})`, filter)}
@@ -61,13 +64,13 @@ async function underOpenBooks(
     const own = reversals.get(entry.id)?.filter((row) => isCounterpart(row, entry)) ?? [];
     return own.some(({ at }) => at >= entry.at) ? own.reduce((a, b) => (a.id > b.id ? a : b)).id : null;
   }
-  const joined = sql`SELECT entries.*, r.id AS ${quoted(column)} FROM ${entries} LEFT JOIN (
+  const joined = sql`SELECT ${columns}, r.id AS ${quoted(column)} FROM ${entries} LEFT JOIN (
       SELECT memo, fund, kind, amount, max(id) AS id, max(at) AS at FROM ${entries} WHERE ${isReversal}
       GROUP BY memo, fund, kind, amount
     ) r ON r.memo = ${MEMO_PREFIX} || entries.id AND r.fund = entries.fund AND r.kind = entries.kind
       AND r.amount = -entries.amount AND r.at >= entries.at WHERE ${where} ${order}`;
   const later = sql`${fromFirstDay(scope, filter)} AND ${isReversal}`;
-  const withReversals = sql`SELECT * FROM ${entries} WHERE (${where}) OR (${later}) ${order}`;
+  const withReversals = sql`SELECT ${columns} FROM ${entries} WHERE (${where}) OR (${later}) ${order}`;
   return {
     statement,
     addition: {
@@ -80,7 +83,12 @@ async function underOpenBooks(
 }
 
 /** As on the screen, no filter hides them. An ended version has its amount in a column of its own, so that no sum counts it. */
-async function endedVersions(ask: Ask, scope: Sql, savedName: (name: string) => string): Promise<Past | undefined> {
+async function endedVersions(
+  ask: Ask,
+  scope: Sql,
+  columns: Sql,
+  savedName: (name: string) => string,
+): Promise<Past | undefined> {
   const { found } = await rewrites(ask, scope, Number.MAX_SAFE_INTEGER, Infinity);
   if (!found.length) return undefined;
   const changed = new Set(
@@ -98,7 +106,7 @@ async function endedVersions(ask: Ask, scope: Sql, savedName: (name: string) => 
     savedName("ended_in_block"),
   ];
   return {
-    statement: sql`SELECT *, _until, height(_until) AS ${quoted(ended)} FROM entries FOR SYSTEM_TIME ALL
+    statement: sql`SELECT ${columns}, _until, height(_until) AS ${quoted(ended)} FROM entries FOR SYSTEM_TIME ALL
       WHERE _until <= ${await ask.lastVersion()} AND (${scope} ${orMovedHere}) ORDER BY _until DESC, id`,
     columns: [revision, formerAmount],
     ofPresent: (row) => (changed.has(`${row.charity} ${row.id}`) ? { [revision]: "changed" } : {}),

@@ -18,10 +18,6 @@ export const day = (date: Date) => (iso(date) ? `${date.getUTCDate()} ${monthAnd
 /** To the second, so that a query `AS OF` the time of a write holds that write. */
 export const moment = (date: Date) => `${day(date)}, ${/T(\d\d:\d\d:\d\d)/.exec(iso(date))?.[1] ?? "?"} UTC`;
 
-/** The phone's own time of day, as in `14:02`, if by its clock that was today. Otherwise the whole `moment`. */
-export const recently = (date: Date) =>
-  date.toDateString() === new Date().toDateString() ? date.toTimeString().slice(0, 5) : moment(date);
-
 export function count(number: number | bigint, one: string, many = `${one}s`): string {
   return `${grouped(String(number))} ${Number(number) === 1 ? one : many}`;
 }

@@ -19,6 +19,7 @@ test("text that a spreadsheet would take for a value is written as a string", ()
   for (const memo of [...values, "2026-03-01T10:00:00", "-20% discount", "+44 20 7946 0000", "@ana"]) {
     expect(csvCell("memo", memo)).toBe(`="${memo}"`);
   }
+  for (const memo of ["123\n", "1".repeat(300)]) expect(csvCell("memo", memo)).toBe(`'${memo}`);
   expect(csvCell("id", 2n ** 53n + 1n)).toBe('="9007199254740993"');
   expect(csvCell("id", 999_999_999_999_999n)).toBe("999999999999999");
 });

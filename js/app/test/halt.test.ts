@@ -2,10 +2,10 @@
 
 import { expect } from "@playwright/test";
 import { type OwnNetwork, startNetwork } from "./cluster";
-import { expectChecked, look, stamp, test } from "./phone";
+import { enter, expectChecked, look, stamp, test } from "./phone";
 import { entries, funds } from "./sample";
 
-const LAST_KNOWN = /The ledger as of .*\d\d:\d\d.*\. Later entries may be missing\./;
+const LAST_KNOWN = /The ledger as of \d+ \w+ \d{4}, \d\d:\d\d:\d\d UTC\. Later entries may be missing\./;
 
 let network: OwnNetwork;
 test.beforeAll(async () => {
@@ -25,6 +25,9 @@ test("a new phone shows the last known ledger with its time, and the current one
     await expect(page.locator(".balance")).toContainText("500,000.00");
     await expect(page.locator("body")).not.toContainText(/Checked on this phone|seconds? ago/);
     await look(page, "last-known");
+    await enter(page, "Save");
+    await enter(page, "As CSV");
+    await expect(page.getByText("only a current answer can be saved")).toBeVisible({ timeout: 60_000 });
   } finally {
     for (const server of [2, 3]) network.signal(server, "SIGCONT");
   }

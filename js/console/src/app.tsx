@@ -26,9 +26,10 @@ const SECTIONS = [
 
 export function App() {
   const [here, { chosen, unlocked }, standing] = [useCell(route), useCell(keyring), useVerifiedStanding()];
-  const { member, staff, waiting = 0 } = standing.value ?? {};
+  const { member, isStaff, waiting = 0 } = standing.value ?? {};
   const view = here.path.split("/")[1] ?? "";
-  const who = member === undefined ? `Key ${chosen?.slice(0, 8)}` : `${staff ? "Staff of member" : "Member"} ${member}`;
+  const who =
+    member === undefined ? `Key ${chosen?.slice(0, 8)}` : `${isStaff ? "Staff of member" : "Member"} ${member}`;
   return (
     <StandingContext.Provider value={standing}>
       <header class="top">

@@ -7,6 +7,7 @@ export const hex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toStr
 export const quoted = (name: string) => `"${name.replaceAll('"', '""')}"`;
 export const identifier = (name: string) => sql.raw(quoted(name));
 export const isNumeric = ({ type }: Column) => type === "integer" || type === "decimal";
+export const isEmpty = (value: Value) => value === "" || (value instanceof Uint8Array && value.length === 0);
 
 /** As SQL reads it in quotes. NULL is empty. */
 export function textOf(value: Value | undefined): string {

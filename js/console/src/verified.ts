@@ -1,7 +1,7 @@
 // The only way in which a view reads the ledger. What it gets comes with the warrants that its stamp shows.
 
 import { useLayoutEffect, useState } from "preact/hooks";
-import { type Answer, type AnyRow, type Sql, sql, type Warrant } from "troth";
+import { type Answer, type AnyRow, type Sql, sql, TrothError, type Warrant } from "troth";
 import { Cell, elapsedMs, useCell } from "./from-app";
 import { client, noteFailures } from "./network";
 
@@ -23,12 +23,18 @@ export interface Verified<T> {
   error?: unknown;
 }
 
+const REFRESH_MS = 10_000;
+
 const round = new Cell(0);
 /** Has every view ask again. */
 export const askAgain = () => round.set(round.value + 1);
 
-/** Asks `question`, and again whenever `subject` changes. With `everyMs` it keeps asking while the page is in sight. */
-export function useVerified<T>(question: (ask: Asker) => Promise<T>, subject: string, everyMs?: number): Verified<T> {
+/** Asks `question`, and again whenever `subject` changes. It keeps asking while the page is in sight, also after a failure. */
+export function useVerified<T>(
+  question: (ask: Asker) => Promise<T>,
+  subject: string,
+  everyMs = REFRESH_MS,
+): Verified<T> {
   const blank = { subject, warrants: [], askedMs: 0, isAsking: true };
   const [state, setState] = useState<Verified<T> & { subject: string }>(blank);
   const now = useCell(round);
@@ -41,15 +47,18 @@ export function useVerified<T>(question: (ask: Asker) => Promise<T>, subject: st
     async function ask() {
       dueMs = Infinity;
       const [askedMs, warrants] = [elapsedMs(), [] as Warrant[]];
+      // A member can make an answer take many megabytes, which must not keep the link full.
+      const pauseMs = () => Math.max(everyMs, 5 * (elapsedMs() - askedMs));
       try {
         const value = await question(askerOf(warrants, stop.signal));
         update({ value, warrants, askedMs, isAsking: false, error: undefined });
-        // A member can make the proposals take many megabytes, which must not keep the link full.
-        dueMs = elapsedMs() + Math.max(everyMs ?? Infinity, 5 * (elapsedMs() - askedMs));
+        dueMs = elapsedMs() + pauseMs();
       } catch (error) {
         noteFailures(error);
-        update({ isAsking: false, error });
-        dueMs = elapsedMs() + (everyMs ?? Infinity);
+        const kind = error instanceof TrothError ? error.kind : undefined;
+        // The question no longer fits the schema, so nothing would ever replace its last answer.
+        update({ isAsking: false, error, ...(kind === "invalid" && { value: undefined }) });
+        dueMs = elapsedMs() + (kind === "invalid" ? pauseMs() : everyMs);
       }
     }
     update({ isAsking: true });

@@ -81,7 +81,7 @@ test("a charity is admitted, and its manager authorises a phone and then revokes
       await expect(member.getByRole("dialog")).toContainText("Admit member 40, which gets a vote.");
       await enter(member, "Propose it");
       await expect(member.getByText("It has 0 of the 3 approvals")).toBeVisible();
-      await expect(member.locator("blockquote")).toHaveText(HOSTILE);
+      await expect(member.locator("blockquote bdi")).toHaveText(HOSTILE);
       const id = member.url().slice(-64);
       const shown = await troth("proposal", "show", id, "--network", network, "--home", dir, "--format", "json");
       await expect(member.locator(".changes li")).toHaveText(JSON.parse(shown).changes);

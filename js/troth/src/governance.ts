@@ -14,7 +14,8 @@ export interface Table {
   /** Whether it is one of the network's own. */
   isSystem: boolean;
   comment: string | null;
-  columns: { name: string; type: string; nullable: boolean; comment: string | null }[];
+  /** A column `isErasable` if it has the marks that `erased_at` reads. */
+  columns: { name: string; type: string; nullable: boolean; isErasable: boolean; comment: string | null }[];
   primaryKey: string[];
   /** Its constraints and indexes, as `\d` lists them. */
   rules: string[];
@@ -26,6 +27,12 @@ export interface Schema {
   views: { name: string; columns: string[]; query: string }[];
 }
 
+export interface Privilege {
+  write: "INSERT" | "UPDATE" | "DELETE" | "ERASE";
+  /** It is `null` for every table. */
+  table: string | null;
+}
+
 export interface ProposalSummary {
   id: string;
   /** The proposer's own text, which need not say what the proposal does. */
@@ -35,7 +42,7 @@ export interface ProposalSummary {
   state: "open" | "enacted" | "expired" | "outdated";
   /** The state as a sentence. */
   status: string;
-  /** Whether it is open and has enough approvals. */
+  /** Whether it is open, has enough approvals and fits in the capacity. */
   canBeEnacted: boolean;
   /** An approval does not count if its key has been replaced, or its member dropped. */
   approvals: { member: number; key: string; at: Date; counts: boolean }[];
@@ -60,6 +67,12 @@ export async function readSchema(phone: Phone, { signal }: Cancellable = {}): Pr
   const asked = phone.query(sql`SELECT key FROM troth_keys WHERE key = ${new Uint8Array(32)}`, { signal });
   const [{ warrant }] = await Promise.all([asked, load()]);
   return { ...(await parsed<Schema>(async () => describe.tables(await phone.catalogue()))), warrant };
+}
+
+/** What the column `encoded` of `troth_key_scopes` allows, by the tables' newest names. It is `null` for any write. */
+export async function privilegesIn(phone: Phone, encoded: Uint8Array): Promise<Privilege[] | null> {
+  await load();
+  return parsed(async () => describe.privileges(encoded, await phone.catalogue()));
 }
 
 /** The open proposals, or `all` of them, with the newest first. */
@@ -116,12 +129,14 @@ async function read(phone: Phone, id: string | undefined, all: boolean, signal?:
     catalogue: async () => catalogue,
     found: (proposal: string) => found.push(JSON.parse(proposal, withDates)),
     async select(text: string, parameters: string) {
-      const statement = new Sql(text.split(/\$\d+/), JSON.parse(parameters).map(parameterOf));
+      const values = JSON.parse(parameters).map(parameterOf);
+      // A statement without parameters may have a proposer's constants, which can look like one.
+      const statement = values.length ? new Sql(text.split(/\$\d+/), values) : sql.raw(text);
       const ask = () => phone.query(statement, { signal, cached: false });
       const { columns, rows, warrant } = await (catalogue ? ask() : withItsCatalogue(ask)).catch(keep);
       warrants.push(warrant);
-      const values = rows.map((row) => columns.map(({ name }) => spelt(row[name] ?? null)));
-      return JSON.stringify([values, Number(warrant.asOf), +warrant.time]);
+      const spelling = rows.map((row) => columns.map(({ name }) => spelt(row[name] ?? null)));
+      return JSON.stringify([spelling, Number(warrant.asOf), +warrant.time]);
     },
   };
   const electorate = await parsed<Omit<Electorate, "warrants">>(() =>

@@ -6,7 +6,7 @@ use crate::files;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::{fs::File, io::Write, path::Path};
-use troth_model::{Catalogue, Change, Hash, Proposal, row, wire};
+use troth_model::{Catalogue, Change, Erasure, Hash, Proposal, row, wire};
 
 pub fn save(path: &Path, proposal: &Proposal, catalogue: &Catalogue) -> Result<()> {
     let line = json!({"proposal": hex::encode(wire::encode(proposal)), "catalogue": hex::encode(catalogue.bytes())});
@@ -23,7 +23,20 @@ pub fn load(path: &Path, network: Hash, id: Hash) -> Result<(Proposal, Catalogue
     if let Some(change) = proposal.changes.iter().find_map(Change::schema) {
         change.apply(&catalogue).context("this proposal cannot be enacted")?;
     }
+    let is_known = |erasure: &Erasure| catalogue.table(erasure.table).is_some_and(|table| erasure.is_declarable(table));
+    ensure!(proposal.changes.iter().filter_map(Change::erasure).all(is_known), "this proposal cannot be enacted");
     Ok((proposal, catalogue))
+}
+
+/// Only a change of the schema has the catalogue's hash, so without one nothing vouches for the names of an erasure.
+pub fn warning(Proposal { changes, .. }: &Proposal) -> Option<String> {
+    let is_unvouched =
+        changes.iter().any(|one| one.erasure().is_some()) && changes.iter().all(|one| one.schema().is_none());
+    is_unvouched.then(|| {
+        "it erases from a table and columns whose names are only this file's word. Compare them with what \
+         `troth proposal show` says on a machine that you trust."
+            .into()
+    })
 }
 
 fn decode(text: &str) -> Option<(Proposal, Catalogue)> {

@@ -1,6 +1,10 @@
 //! Reads proposals and their approvals by verified queries, all as of one height.
 
-use super::precedents::{self, Precedents};
+use super::{
+    capacity::{self, Room, Shortfall},
+    erasures,
+    precedents::{self, Precedents},
+};
 use crate::sites;
 use anyhow::{Context, Result, bail, ensure};
 use std::{
@@ -8,8 +12,8 @@ use std::{
     sync::Arc,
 };
 use troth_model::{
-    Catalogue, Change, Datum, Hash, Height, Proposal, PublicKey, SchemaEdit, Timestamp, Version, row, supermajority,
-    time, wire,
+    Capacity, Catalogue, Change, Datum, Hash, Height, Proposal, PublicKey, Quota, SchemaEdit, Timestamp, Version, row,
+    supermajority, system, time, wire,
 };
 
 const UNKNOWN_FORMAT: &str = "the network keeps its proposals in an unknown format; update Troth";
@@ -49,6 +53,8 @@ pub struct Reader<S> {
     /// The date of the height that is read, in seconds since 1970.
     now: i64,
     precedents: Precedents,
+    /// It is read when a proposal first needs it.
+    room: Option<Room>,
 }
 
 pub struct Entry {
@@ -56,6 +62,8 @@ pub struct Entry {
     pub proposal: Proposal,
     pub status: Status,
     pub approvals: Vec<Approved>,
+    /// It is set if the proposal is open, but the capacity is too small for it now.
+    pub shortfall: Option<Shortfall>,
     /// That of its enactment, or else of its proposal.
     version: Version,
 }
@@ -95,6 +103,7 @@ impl<S: Source> Reader<S> {
             height: as_of,
             now: time.int() / 1000,
             precedents: Precedents::default(),
+            room: None,
         };
         let start =
             reader.select("SELECT first_height FROM troth_epochs {as_of} ORDER BY number DESC LIMIT 1", &[]).await?;
@@ -144,7 +153,8 @@ impl<S: Source> Reader<S> {
     /// The edits that lead from the schema for which `entry` was written to that of [`Self::catalogue`].
     pub async fn later_edits(&mut self, entry: &Entry) -> Result<Vec<SchemaEdit>> {
         let mut edits = Vec::new();
-        if entry.status != Status::Open && entry.proposal.changes.iter().any(|change| change.schema().is_some()) {
+        let names_tables = |change: &Change| change.schema().is_some() || change.erasure().is_some();
+        if entry.status != Status::Open && entry.proposal.changes.iter().any(names_tables) {
             let sql = "SELECT encoded FROM troth_proposals {as_of} WHERE enacted_at IS NOT NULL AND _since >= $1 ORDER BY _since";
             for row in self.select(sql, &[Datum::Integer(entry.version.0.into())]).await? {
                 edits.extend(decode(&row)?.changes.iter().filter_map(Change::schema).flat_map(|one| one.edits.clone()));
@@ -153,13 +163,61 @@ impl<S: Source> Reader<S> {
         Ok(edits)
     }
 
+    /// What enacting `entry` would do today that its changes do not say. Each is a consequence for `words::warning`.
+    pub async fn warnings(&mut self, entry: &Entry) -> Result<Vec<String>> {
+        if entry.status != Status::Open {
+            return Ok(Vec::new());
+        }
+        let (changes, catalogue) = (&entry.proposal.changes, self.catalogue.clone());
+        let mut warnings = Vec::from_iter(self.warning_of_sites(entry).await?);
+        if changes.iter().any(|change| change.schema().is_some()) {
+            warnings.extend(self.room().await?.warning(changes, &catalogue));
+        }
+        let erased = Vec::from_iter(changes.iter().filter_map(Change::erasure));
+        for (n, erasure) in (1..).zip(&erased) {
+            let name =
+                if erased.len() > 1 { format!("erasure {n} of its {}", erased.len()) } else { "its erasure".into() };
+            warnings.push(erasures::reach(&mut self.source, &name, erasure, &catalogue).await);
+        }
+        Ok(warnings)
+    }
+
+    async fn room(&mut self) -> Result<&Room> {
+        let room = match self.room.take() {
+            Some(room) => room,
+            None => self.read_room().await?,
+        };
+        Ok(self.room.insert(room))
+    }
+
+    async fn read_room(&mut self) -> Result<Room> {
+        let mut room = Room { stated: None, quotas: BTreeMap::new() };
+        if [system::capacity::NAME, system::quotas::NAME].iter().any(|name| self.catalogue.find(name).is_none()) {
+            return Ok(room);
+        }
+        for row in self.select("SELECT disk_bytes, memory_bytes FROM troth_capacity {as_of}", &[]).await? {
+            let [Datum::Integer(disk), Datum::Integer(memory)] = row[..] else { bail!(UNKNOWN_FORMAT) };
+            room.stated = Some(Capacity { disk_bytes: disk as u64, memory_bytes: memory as u64 });
+        }
+        for row in self.select("SELECT member, quota_bytes, bytes_per_day FROM troth_quotas {as_of}", &[]).await? {
+            let [Datum::Integer(member), Datum::Integer(bytes), Datum::Integer(per_day)] = row[..] else {
+                bail!(UNKNOWN_FORMAT)
+            };
+            // A dropped member keeps its row.
+            if self.members.contains(&(member as i64)) {
+                room.quotas.insert(member as i64, Quota { bytes: bytes as u64, bytes_per_day: per_day as u64 });
+            }
+        }
+        Ok(room)
+    }
+
     /// Returns a warning if `entry` changes the validators or their sites, and the loss of one site could then halt the chain.
-    pub async fn warning_of_sites(&mut self, entry: &Entry) -> Result<Option<String>> {
+    async fn warning_of_sites(&mut self, entry: &Entry) -> Result<Option<String>> {
         let changes = &entry.proposal.changes;
         let epoch = changes.iter().find_map(Change::epoch).cloned().unwrap_or_default();
         let moves = Vec::from_iter(changes.iter().filter_map(Change::site));
         let is_concerned = !(epoch.added.is_empty() && epoch.dropped.is_empty() && moves.is_empty());
-        if !(is_concerned && entry.status == Status::Open && self.catalogue.rules().has_sites) {
+        if !(is_concerned && self.catalogue.rules().has_sites) {
             return Ok(None);
         }
         let mut named = BTreeMap::new();
@@ -215,7 +273,12 @@ impl<S: Source> Reader<S> {
                 _ if self.now >= proposal.expires_at => Status::Expired,
                 _ => self.precedents.obstacle(&proposal, version, schema).map_or(Status::Open, Status::Outdated),
             };
-            take(Entry { id, proposal, status, approvals, version })?;
+            let mut shortfall = None;
+            if status == Status::Open && capacity::sets_quota_or_capacity(&proposal.changes) {
+                let catalogue = self.catalogue.clone();
+                shortfall = self.room().await?.obstacle(&proposal.changes, &catalogue);
+            }
+            take(Entry { id, proposal, status, approvals, shortfall, version })?;
         }
         Ok(rows.len())
     }

@@ -1,12 +1,12 @@
 //! A proposal in plain words. They are made from its typed changes, so a proposer cannot make them say something else.
 
-use super::alterations;
 use super::fetch::{Entry, Status};
+use super::{alterations, erasures};
 use crate::schema as describe;
 use troth_client::words::{inert, number};
 use troth_model::{
-    Alteration, Catalogue, Change, Column, ColumnId, EpochChange, Era, Erasability, Erasure, Hash, Index, Proposal,
-    Quota, RuleKind, SchemaChange, SchemaEdit, Stage, Table, TableId, Type, WitnessList, time,
+    Alteration, Catalogue, Change, Column, ColumnId, EpochChange, Era, Erasability, Hash, Index, Proposal, Quota,
+    RuleKind, SchemaChange, SchemaEdit, Stage, Table, TableId, Type, WitnessList, time,
 };
 use troth_sql::{quoted_name, spell};
 
@@ -21,13 +21,22 @@ pub fn proposal(id: Hash, proposal: &Proposal, catalogue: &Catalogue, later: &[S
     text
 }
 
+/// They are in the order in which they take effect.
 pub fn changes(changes: &[Change], catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
-    changes.iter().flat_map(|one| change(one, catalogue, later)).map(|text| spelt_out(&text)).collect()
+    let before = tables_before(later, catalogue);
+    let (mut tables, mut lines) = (before.clone(), Vec::new());
+    for one in changes {
+        lines.extend(change(one, &mut tables, catalogue));
+    }
+    // Erasures are made last, wherever they stand, and so go by the names that the other changes leave.
+    let erased = changes.iter().filter_map(Change::erasure);
+    lines.extend(erased.map(|erasure| inert(&erasures::in_words(erasure, &before, &tables)).into()));
+    lines.iter().map(|text| spelt_out(text)).collect()
 }
 
 /// A letter outside ASCII can look like another, be invisible, or turn the words round it, so that `א - 100 > 5` is shown
 /// as `5 < 100 - א`. Each line that has one is therefore given again with their codes.
-fn spelt_out(text: &str) -> String {
+pub(super) fn spelt_out(text: &str) -> String {
     let code = |letter: char| if letter.is_ascii() { letter.into() } else { letter.escape_unicode().to_string() };
     let with_codes = |line: &str| match line.is_ascii() {
         true => line.to_owned(),
@@ -38,11 +47,12 @@ fn spelt_out(text: &str) -> String {
     Vec::from_iter(text.split('\n').map(with_codes)).join("\n")
 }
 
-fn change(change: &Change, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
+/// It leaves `tables` with the names by which the next change goes.
+fn change(change: &Change, tables: &mut Vec<Table>, catalogue: &Catalogue) -> Vec<String> {
     vec![match change {
-        Change::Schema(change) => return schema(change, catalogue, later),
+        Change::Schema(change) => return schema(change, tables, catalogue),
         Change::Epoch(change) => return epoch(change),
-        Change::Erase(erasure) => inert(&erase(erasure, catalogue)).into(),
+        Change::Erase(_) => return Vec::new(),
         Change::AddMember { member, key, quota: size } => {
             format!("Admit member {member}, which gets a vote. Its own key is {key}. Its quota is {}.", quota(size))
         }
@@ -77,17 +87,6 @@ fn witnesses(WitnessList { keys, tolerated }: &WitnessList) -> String {
     )
 }
 
-/// Validators accept only an erasure of a table and of columns that exist, and those keep their numbers.
-fn erase(Erasure { table, columns, condition }: &Erasure, catalogue: &Catalogue) -> String {
-    let table = &catalogue.tables()[usize::from(table.0)];
-    format!(
-        "Erase {} from the rows of {} where {}. Those values then read as empty at every height, and nobody can bring them back.",
-        spell::names(table, columns),
-        quoted_name(&table.name),
-        spell::condition(table, condition)
-    )
-}
-
 fn epoch(EpochChange { added, dropped, rules }: &EpochChange) -> Vec<String> {
     let add = |key| {
         format!(
@@ -103,9 +102,9 @@ fn epoch(EpochChange { added, dropped, rules }: &EpochChange) -> Vec<String> {
     added.iter().map(add).chain(dropped.iter().map(drop)).chain(rules.map(set)).collect()
 }
 
-fn schema(change: &SchemaChange, catalogue: &Catalogue, later: &[SchemaEdit]) -> Vec<String> {
-    let (mut tables, is_current) = (tables_before(later, catalogue), change.base == catalogue.schema_hash());
-    change.stages().flat_map(|one| stage(one, &mut tables, is_current)).collect()
+fn schema(change: &SchemaChange, tables: &mut Vec<Table>, catalogue: &Catalogue) -> Vec<String> {
+    let is_current = change.base == catalogue.schema_hash();
+    change.stages().flat_map(|one| stage(one, tables, is_current)).collect()
 }
 
 /// It leaves `tables` with the names and places by which the next stage goes.
@@ -289,7 +288,10 @@ pub fn status(entry: &Entry, needed: u64) -> String {
     let approvals = entry.counted_approvals().count();
     let expiry = time::format(entry.proposal.expires_at);
     match entry.status {
-        Status::Open => format!("It has {approvals} of the {needed} approvals that it needs, and expires at {expiry}."),
+        Status::Open => format!(
+            "It has {approvals} of the {needed} approvals that it needs, and expires at {expiry}.{}",
+            entry.shortfall.map_or_else(String::new, |shortfall| format!(" It cannot be enacted while {shortfall}."))
+        ),
         Status::Enacted { at } => format!("It was enacted at {}.", time::format(at)),
         Status::Outdated(why) => format!("It can no longer be enacted, since {why}."),
         Status::Expired => format!("It expired at {expiry}, and was never enacted."),

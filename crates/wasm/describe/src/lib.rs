@@ -11,7 +11,8 @@ use troth_describe::{
     schema,
 };
 use troth_model::{
-    Catalogue, Datum, Governance, Hash, Height, Proposal, Statement, Table, Timestamp, Transaction, system, wire,
+    Catalogue, Datum, Governance, Hash, Height, KeyScope, Privilege, Proposal, Statement, Table, Timestamp,
+    Transaction, system, wire,
 };
 use wasm_bindgen::prelude::*;
 
@@ -40,6 +41,19 @@ pub fn tables(catalogue: &[u8]) -> Result<String, String> {
     let views = catalogue.annotations().listed_views();
     let views = views.map(|view| json!({"name": view.name, "columns": view.columns, "query": view.query}));
     Ok(json!({"tables": Value::from_iter(tables), "views": Value::from_iter(views)}).to_string())
+}
+
+/// Those of an encoded scope of a key, with the names that the tables have in this catalogue.
+#[wasm_bindgen]
+pub fn privileges(scope: &[u8], catalogue: &[u8]) -> Result<String, String> {
+    let catalogue = Catalogue::decode(catalogue).map_err(|error| error.to_string())?;
+    let scope: KeyScope = wire::decode(scope, scope.len(), "scope").map_err(|error| error.to_string())?;
+    let spell = |Privilege { write, table }| {
+        let name = |id| catalogue.table(id).map(|table| &table.name).ok_or("this scope is of a newer schema");
+        Ok(json!({"write": write.to_string(), "table": table.map(name).transpose()?}))
+    };
+    let privileges = scope.privileges.map(|all| all.into_iter().map(spell).collect::<Result<Value, String>>());
+    Ok(json!(privileges.transpose()?).to_string())
 }
 
 /// Hands the client the proposal `id`, or else the open proposals or `all` of them. Returns the members and the quorum.
@@ -71,10 +85,10 @@ async fn read_proposals(client: &Client, network: &str, id: Option<String>, all:
     let needed = reader.needed;
     if let Some(id) = id {
         let entry = reader.one(id).await?;
-        let (later, warning) = (reader.later_edits(&entry).await?, reader.warning_of_sites(&entry).await?);
+        let (later, warnings) = (reader.later_edits(&entry).await?, reader.warnings(&entry).await?);
         let mut whole = summary(&entry, needed);
         whole["changes"] = json!(words::changes(&entry.proposal.changes, &reader.catalogue, &later));
-        whole["warnings"] = json!(warning.as_deref().map(words::warning).as_slice());
+        whole["warnings"] = warnings.iter().map(|one| words::warning(one)).collect();
         client.found(whole.to_string());
     } else {
         let hand_over = |entry| {
@@ -96,7 +110,7 @@ fn summary(entry: &Entry, needed: u64) -> Value {
         "expiresAt": expires_at,
         "state": entry.status.name(),
         "status": words::status(entry, needed),
-        "canBeEnacted": entry.status == Status::Open && entry.counted_approvals().count() as u64 >= needed,
+        "canBeEnacted": entry.status == Status::Open && entry.shortfall.is_none() && entry.counted_approvals().count() as u64 >= needed,
         "approvals": Value::from_iter(entry.approvals.iter().map(approval)),
     })
 }
@@ -106,11 +120,12 @@ fn table(table: &Table, catalogue: &Catalogue) -> Value {
         let mut comments = catalogue.annotations().comments.iter();
         comments.find(|one| one.relation == table.name && one.column.as_deref() == column).map(|one| &one.text)
     };
-    let columns = table.visible_columns().map(|(_, column)| {
+    let columns = table.visible_columns().map(|(id, column)| {
         json!({
             "name": column.name,
             "type": schema::column_type(column),
             "nullable": column.nullable,
+            "isErasable": table.erasable(id).is_some(),
             "comment": comment(Some(&column.name)),
         })
     });

@@ -2,12 +2,14 @@ import type { ComponentChildren } from "preact";
 import { useId, useMemo, useState } from "preact/hooks";
 import { allCountries, countryName } from "../countries";
 import type { Draft, Fields } from "../draft";
+import { isErased, shownMemo, shownName } from "../erasure";
 import { type Entry, type Fund, fundName, type Kind } from "../ledger";
 import { estimatedTime } from "../ledger-time";
 import { money } from "../money";
 import type { Choices, Name } from "../names";
-import { paidTo, parseEntry, warningsAbout } from "../staff/entry";
-import { PARTY, type Payee, payeeAsTyped, payeesLike, payeesOf } from "../staff/party";
+import { paidTo, paidToNamesake, parseEntry, warningsAbout } from "../staff/entry";
+import { type NamedPayee, PARTY, type Payee, payeeAsTyped, payeesLike, payeesOf } from "../staff/party";
+import { named } from "../staff/payee-names";
 import { kept, type Recording, type Staff } from "../staff/store";
 import { day, iso } from "../words";
 import { Field, Form } from "./form";
@@ -26,6 +28,8 @@ interface Props {
   busy?: boolean;
   /** Why the last entry could not be stored. */
   problem: ComponentChildren;
+  /** Offers back the draft that was last thrown away. */
+  undoing: ComponentChildren;
   onRecord(recording: Recording): void;
   /** Throws the draft away. It is given if the form opened with an earlier draft. */
   onRestart?(): void;
@@ -33,14 +37,15 @@ interface Props {
 }
 
 /** The form for an entry. A row is public and permanent, so it is read back before it is recorded. */
-export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRestart, onClose }: Props) {
+export function EntrySheet({ kind, staff, draft, busy, problem, undoing, onRecord, onRestart, onClose }: Props) {
   const { funds, grant, choices } = staff;
-  const [reviewed, setReviewed] = useState<Recording & { alike?: Payee[] }>();
-  const { entry, newPayee, alike = [] } = reviewed ?? {};
+  const [reviewed, setReviewed] = useState<Recording & { alike?: NamedPayee[] }>();
+  const { entry, newPayee, namesakes, alike = [] } = reviewed ?? {};
   const [today] = useState(() => iso(estimatedTime()).slice(0, 10));
   const fund = funds.find(({ id }) => id === entry?.fund);
   const nameOf = (names: Name[] = [], sought?: bigint) => names.find(({ id }) => id === sought)?.name;
   const payee = kind === "payment" ? nameOf(choices?.payees, entry?.party) : undefined;
+  const category = nameOf(choices?.categories, entry?.category);
   const warnings = reviewed ? warningsAbout(reviewed, staff) : [];
   // The form reads its draft only when it is made, so it is made anew for a payee that was chosen in the review.
   const [choicesMade, setChoicesMade] = useState(0);
@@ -70,6 +75,7 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRest
       )}
       <div hidden={!!entry}>
         <Form key={`${!!onRestart} ${choicesMade}`} class="stack" draft={draft} keepsDraft onSubmit={review}>
+          {undoing}
           {onRestart && (
             <p class="notice">
               <span>
@@ -112,14 +118,29 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRest
             {choices && (
               <>
                 <dt>Category</dt>
-                <dd>{nameOf(choices.categories, entry.category) ?? "None"}</dd>
+                <dd>{category === undefined ? "None" : shownName(`Category ${entry.category}`, category)}</dd>
                 <dt>Country</dt>
                 <dd>{countryName(entry.country ?? 0n) ?? "Unknown"}</dd>
               </>
             )}
             <dt>Memo</dt>
-            <dd>{entry.memo || "None"}</dd>
+            <dd>{shownMemo(entry.memo) || "None"}</dd>
           </dl>
+          {newPayee && choices?.payees.some(({ name }) => isErased(name)) && (
+            <p class="quiet small">
+              If this payee's name was once erased, write their number instead, or the name is published again.
+            </p>
+          )}
+          {typeof payee === "string" && (
+            <button
+              type="button"
+              class="link"
+              disabled={busy}
+              onClick={() => setReviewed(paidToNamesake(entry, payee, staff))}
+            >
+              This is another payee with the same name
+            </button>
+          )}
           {alike.length > 0 && (
             <div class="notice" role="alert">
               <Icon name="warning" />
@@ -151,7 +172,7 @@ export function EntrySheet({ kind, staff, draft, busy, problem, onRecord, onRest
               class="primary"
               disabled={grant?.revoked}
               aria-disabled={busy}
-              onClick={() => onRecord({ entry, newPayee })}
+              onClick={() => onRecord({ entry, newPayee, namesakes })}
             >
               {busy ? "Recording…" : warnings.length ? "Record it anyway" : "Record it"}
             </button>
@@ -186,7 +207,7 @@ function FundField({ funds }: { funds: Fund[] }) {
 
 function PayeeField({ staff }: { staff: Staff }) {
   const list = useId();
-  const payees = payeesOf(staff).slice(-SUGGESTED_PAYEES_MAX);
+  const payees = named(payeesOf(staff)).slice(-SUGGESTED_PAYEES_MAX);
   const names = payees.map(({ name }) => name);
   const isShared = (name: string) => names.indexOf(name) !== names.lastIndexOf(name);
   return (
@@ -219,7 +240,7 @@ function Select({ label, name, options, zero }: { label: string; name: string; o
       <select name={name}>
         {all.map((option) => (
           <option key={`${option.id}`} value={`${option.id}`}>
-            {option.name}
+            {shownName(`${label} ${option.id}`, option.name)}
           </option>
         ))}
       </select>

@@ -16,12 +16,15 @@ export function useAction() {
     }
   }
   const problem = !!state.error && (
-    <p class="problem" role="alert">
+    <p class="problem" role="alert" ref={reveal}>
       {trouble(state.error)}
     </p>
   );
   return { run, busy: !!state.busy, problem, forget: () => setState({}) };
 }
+
+/** On a small screen it may lie below the edge, and its button would then seem dead. */
+const reveal = (element: HTMLElement | null) => queueMicrotask(() => element?.scrollIntoView({ block: "nearest" }));
 
 interface FormProps {
   class?: string;

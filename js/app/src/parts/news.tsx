@@ -1,6 +1,8 @@
 import { useCell } from "../cell";
-import { checkAgain } from "../checked";
+import { checkAgain, useChecked } from "../checked";
+import { erasedOn, isErased } from "../erasure";
 import { type Followed, follow, followed } from "../following";
+import { fundsNumbered } from "../ledger";
 import { signedMoney } from "../money";
 import { count, trouble } from "../words";
 import { useAction } from "./form";
@@ -38,8 +40,19 @@ function inWords({ news: { added, changed, deleted } }: Followed): string {
   return parts.filter(Boolean).join(", ");
 }
 
+/** A notice may stand for days, so it goes on asking for the name, which may be erased meanwhile. */
+function FundName({ fund }: { fund: bigint }) {
+  const name = useChecked((ask) => fundsNumbered(ask, [fund]), `${fund}`).answer?.value[0]?.name;
+  if (isErased(name)) return <p>Its name was {erasedOn(name)}.</p>;
+  return name ? (
+    <p class="name">
+      Named “<bdi>{name}</bdi>”
+    </p>
+  ) : null;
+}
+
 function FundNews(one: Followed) {
-  const { fund, name, height, news, latest, error } = one;
+  const { fund, height, news, latest, error } = one;
   const { run, problem } = useAction();
   const words = inWords(one);
   return (
@@ -51,11 +64,7 @@ function FundNews(one: Followed) {
             <b>
               Fund {`${fund}`}: {words}.
             </b>
-            {name && (
-              <p class="name">
-                Named “<bdi>{name}</bdi>”
-              </p>
-            )}
+            <FundName fund={fund} />
             <p>Balance changed by {signedMoney(news.cents)}.</p>
           </>
         )}

@@ -1,13 +1,12 @@
 import { useLayoutEffect, useState } from "preact/hooks";
 import { Cell, useCell } from "../cell";
-import { type Draft, draftOf, type Fields } from "../draft";
+import type { Draft, Fields } from "../draft";
 import { parseDay } from "../filter";
 import type { Kind } from "../ledger";
-import { fieldsOf } from "../staff/entry";
+import { entryDraft, fieldsOf } from "../staff/entry";
 import { isRefused, send } from "../staff/outbox";
 import { PARTY } from "../staff/party";
 import { addSlip, discardSlip, kept, type Recording, type Slip, type Staff } from "../staff/store";
-import { trusted } from "../trust";
 import { day, trouble } from "../words";
 import { EntrySheet } from "./entry-sheet";
 import { Undo } from "./undo";
@@ -39,6 +38,8 @@ export async function amend(slip: Slip, staff: Staff) {
 export function Recorder({ staff }: { staff: Staff }) {
   const [kind, setKind] = useState<Kind>();
   const [isResumed, setResumed] = useState(false);
+  // The draft may be all that is left of a refused entry, so throwing it away can always be undone.
+  const [thrown, setThrown] = useState<{ kind: Kind; fields?: Fields }>();
   const { busy, error } = useCell(recording);
   const isAuthorised = staff.grant?.revoked === false;
   const canRecord = isAuthorised && staff.funds.length > 0;
@@ -57,13 +58,13 @@ export function Recorder({ staff }: { staff: Staff }) {
     return () => reopened.removeEventListener("change", reopen);
   }, []);
 
-  async function record({ entry, newPayee }: Recording) {
+  async function record({ entry, newPayee, namesakes }: Recording) {
     if (recording.value.busy) return;
     recording.set({ busy: true });
     const draft = entryDraft(entry.kind);
     draft.set({ ...draft.value, row: `${entry.id}` });
     try {
-      await addSlip(staff.key, { entry, newPayee });
+      await addSlip(staff.key, { entry, newPayee, namesakes });
     } catch (error) {
       return recording.set({ error });
     }
@@ -79,10 +80,22 @@ export function Recorder({ staff }: { staff: Staff }) {
     setResumed(!!entryDraft(kind).value);
     setKind(kind);
   }
-  function restart(kind: Kind) {
+  function throwAway(kind: Kind) {
+    setThrown({ kind, fields: entryDraft(kind).value });
     entryDraft(kind).set(undefined);
+  }
+  function restart(kind: Kind) {
+    throwAway(kind);
     begin(kind);
   }
+  function undo({ kind: own, fields }: { kind: Kind; fields?: Fields }) {
+    if (isUnfinished(entryDraft(own)))
+      throw new Error(`first finish the ${own} that you have begun since, or clear it`);
+    entryDraft(own).set(fields);
+    setThrown(undefined);
+    if (kind) begin(own);
+  }
+  const undoing = (what: string) => thrown && <Undo what={what} onUndo={() => undo(thrown)} />;
   const problem = !!error && (
     <p class="problem" role="alert">
       The entry was not recorded. {trouble(error)}
@@ -105,7 +118,10 @@ export function Recorder({ staff }: { staff: Staff }) {
       {!kind && problem}
       {!kind &&
         !busy &&
-        KINDS.map((kind) => <Unfinished key={kind} kind={kind} onContinue={canRecord ? begin : undefined} />)}
+        KINDS.map((kind) => (
+          <Unfinished key={kind} kind={kind} onThrowAway={throwAway} onContinue={canRecord ? begin : undefined} />
+        ))}
+      {!kind && !busy && undoing(`The unfinished ${thrown?.kind} was thrown away.`)}
       {kind && (
         <EntrySheet
           kind={kind}
@@ -113,6 +129,7 @@ export function Recorder({ staff }: { staff: Staff }) {
           draft={entryDraft(kind)}
           busy={busy}
           problem={problem}
+          undoing={thrown?.kind === kind && undoing("The form was emptied.")}
           onRecord={record}
           onRestart={isResumed ? () => restart(kind) : undefined}
           onClose={() => setKind(undefined)}
@@ -122,17 +139,11 @@ export function Recorder({ staff }: { staff: Staff }) {
   );
 }
 
-function Unfinished({ kind, onContinue }: { kind: Kind; onContinue?(kind: Kind): void }) {
+function Unfinished(props: { kind: Kind; onThrowAway(kind: Kind): void; onContinue?(kind: Kind): void }) {
+  const { kind, onThrowAway, onContinue } = props;
   const draft = entryDraft(kind);
   const { amount, date, party, memo } = useCell(draft) ?? {};
-  const [thrown, setThrown] = useState<Fields>();
-  const swap = (fields?: Fields) => {
-    setThrown(draft.value);
-    draft.set(fields);
-  };
-  if (!isUnfinished(draft)) {
-    return thrown && <Undo what={`The unfinished ${kind} was thrown away.`} onUndo={() => swap(thrown)} />;
-  }
+  if (!isUnfinished(draft)) return null;
   const at = parseDay(date ?? "");
   return (
     <div class="card stack unfinished">
@@ -144,7 +155,7 @@ function Unfinished({ kind, onContinue }: { kind: Kind; onContinue?(kind: Kind):
         <bdi>{memo}</bdi>
       </div>
       <div class="buttons">
-        <button type="button" onClick={() => swap(undefined)}>
+        <button type="button" onClick={() => onThrowAway(kind)}>
           Throw it away
         </button>
         {onContinue && (
@@ -156,9 +167,6 @@ function Unfinished({ kind, onContinue }: { kind: Kind; onContinue?(kind: Kind):
     </div>
   );
 }
-
-/** It is kept in `localStorage`, because a phone may close the app while its holder looks something up. */
-const entryDraft = (kind: Kind) => draftOf(`${kind}.${trusted.phone.network}`, localStorage);
 
 function isUnfinished(draft: Draft): boolean {
   const { amount, party, memo, row } = draft.value ?? {};

@@ -1,4 +1,5 @@
 import { GRACE_DAYS } from "../cutoffs";
+import { erasedOn, isErased, isSameText } from "../erasure";
 import { type Entry, kindName } from "../ledger";
 import { money } from "../money";
 import type { Mark, Revision, Revisions } from "../revisions";
@@ -8,15 +9,19 @@ import { Icon } from "./icon";
 export const Tag = ({ mark }: { mark: Mark }) => <b class={`tag small ${mark.toLowerCase()}`}>{mark}</b>;
 
 /**
- * What was changed, deleted or back-dated. It stands above the figures, and no filter hides it.
+ * What was changed, deleted, erased or back-dated. It stands above the figures, and no filter hides it.
  * If entries were only back-dated, which is usual, their list is folded.
  */
 export function RevisionList(props: Revisions & { onMore(): void; onSearch(): void }) {
-  const { newest, hasMore, hasRewrites, hasAllArrivals, onMore, onSearch } = props;
-  const unsearched = !hasAllArrivals && (
+  const { newest, hasMore, hasRewrites, hasAllArrivals, hasErasures, onMore, onSearch } = props;
+  const questions = [
+    !hasAllArrivals && "any was moved here from elsewhere",
+    hasErasures === undefined && "any memo was erased",
+  ].filter(Boolean);
+  const unsearched = questions.length > 0 && (
     <p class="quiet small">
       {!newest.length && "Entries were not revised while they were here. "}
-      Whether any was moved here from elsewhere is not checked, since that takes much data.{" "}
+      Whether {questions.join(", or ")} is not checked, since that takes much data.{" "}
       <button type="button" class="link" onClick={onSearch}>
         Check that too
       </button>
@@ -24,10 +29,11 @@ export function RevisionList(props: Revisions & { onMore(): void; onSearch(): vo
   );
   if (!newest.length) return unsearched || <p class="quiet small">No entry was changed, deleted or back-dated.</p>;
   return (
-    <details class="card revisions" open={hasRewrites || !hasAllArrivals}>
+    <details class="card revisions" open={hasRewrites || hasErasures || !!unsearched}>
       <summary>
         <h2>
-          <Icon name="warning" /> {hasRewrites ? "These books were revised" : "Entries were back-dated"}
+          <Icon name="warning" />{" "}
+          {hasRewrites ? "These books were revised" : hasErasures ? "Memos were erased" : "Entries were back-dated"}
         </h2>
       </summary>
       <ul class="rows">
@@ -56,6 +62,7 @@ function RevisionLine({ mark, entry, after, isArrival, writer }: Revision) {
       <span class="what">
         <span>
           <Tag mark={mark} /> {kindName(entry.kind)} of {money(entry.amount)}, dated {day(entry.at)}.{" "}
+          {mark === "Erased" && isErased(entry.memo) && <b>Its memo was {erasedOn(entry.memo)}.</b>}
           {after && <b>{differences(entry, after, isArrival)}</b>}
         </span>
         {writer && (
@@ -82,7 +89,7 @@ function differences(before: Entry, after: Entry, isArrival = false): string {
       (isArrival ? `under ${party} ${after.party} instead of ${before.party}` : `under another ${party}`),
     after.category !== before.category && "in another category",
     after.country !== before.country && "in another country",
-    after.memo !== before.memo && "with another memo",
+    !isSameText(after.memo, before.memo) && "with another memo",
   ].filter(Boolean);
   return news.length ? `Now ${news.join(", ")}.` : "";
 }

@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import { useCell } from "../cell";
+import { isErased } from "../erasure";
 import type { Entry } from "../ledger";
 import { estimatedTime } from "../ledger-time";
 import { grouped, money } from "../money";
@@ -178,7 +179,8 @@ function tagOf(slip: Slip, now?: Entry | null) {
   if (isPending(slip)) return "Pending";
   if (!isSaved(slip)) return "Refused";
   if (now === null) return "Deleted";
-  const columns = Object.keys(slip.entry) as (keyof Entry)[];
+  // An erased memo has a mark of its own.
+  const columns = (Object.keys(slip.entry) as (keyof Entry)[]).filter((one) => one !== "memo" || !isErased(now?.memo));
   return now && columns.some((column) => now[column]?.valueOf() !== slip.entry[column]?.valueOf())
     ? "Changed"
     : "Saved";

@@ -4,7 +4,7 @@ import type { Progress, Warrant } from "troth";
 import { useCell } from "../cell";
 import { type Checked, checkAgain, epoch, isIdle, judge } from "../checked";
 import { grouped } from "../money";
-import { ago, count, moment, recently, trouble } from "../words";
+import { ago, count, moment, trouble } from "../words";
 import { Icon } from "./icon";
 
 /** Says how far what is inside it can be believed. It stays in sight however far the page is scrolled. */
@@ -23,7 +23,7 @@ export function Stamp({ of, children }: { of: Checked<unknown>; children: Compon
     waiting: why || "Asking a server.",
     current: "Checked on this phone.",
     old: `Not current. ${whyOld}`,
-    "last-known": `The ledger as of ${recently(time)}. Later entries may be missing.`,
+    "last-known": `The ledger as of ${moment(time)}. Later entries may be missing.`,
     failed: `Nothing could be checked. ${why}`,
   }[status];
 

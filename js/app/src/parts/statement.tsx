@@ -4,6 +4,7 @@ import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
 import { elapsedMs } from "../clock";
 import { draftOf, type Fields } from "../draft";
+import { isErased, shownMemo, shownName } from "../erasure";
 import { condition, FIELDS, type Filter, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
 import { type EntryNames, type Naming, withCharityNames, withNames } from "../names";
@@ -19,13 +20,12 @@ import {
 } from "../reversals";
 import { type Mark, marks, type Revisions, revisions } from "../revisions";
 import { href, route } from "../route";
-import { statementFile } from "../statement-file";
 import { day } from "../words";
 import { Choice, Field, Form } from "./form";
 import { FundLabel } from "./fund-label";
 import { Icon } from "./icon";
 import { RevisionList, Tag } from "./revisions";
-import { SaveButton } from "./saver";
+import { SaveButton } from "./save-button";
 import { Sheet } from "./sheet";
 import { PartedNotice, type Sums, Totals } from "./totals";
 
@@ -174,7 +174,7 @@ export function useStatement<Above>(
           <SaveButton
             name={`openhand-${name}${inName(filter)}`}
             what={what}
-            saved={(signal) => statementFile(scope, of, filter, signal)}
+            saved={async (signal) => (await import("../statement-file")).statementFile(scope, of, filter, signal)}
           />
         )}
       </div>
@@ -265,7 +265,7 @@ function Entries({ rows, funds, reversals, marks }: List & { marks?: Map<bigint,
 }
 
 export function EntryLine({
-  entry: { kind, amount, party, memo },
+  entry: { kind, amount, party, memo, category: categoryId },
   fund,
   names: { payee, category } = {},
   mark,
@@ -283,13 +283,14 @@ export function EntryLine({
   return (
     <>
       <span class="what">
-        <bdi class="memo">{memo.trim() || noun}</bdi>
+        <bdi class="memo">{shownMemo(memo).trim() || noun}</bdi>
         <span class="quiet small">
           {amount < 0n ? `Reversal of a ${kind}` : noun}
-          {payee ? <Named lead=" to " {...payee} /> : about}
-          {category && <Named lead=" · " {...category} />}
+          {payee ? <Named lead=" to " number={`payee ${party}`} {...payee} /> : about}
+          {category && <Named lead=" · " number={`category ${categoryId}`} {...category} />}
         </span>
         {mark && <Tag mark={mark} />}
+        {isErased(memo) && <Tag mark="Erased" />}
         {isReversed && <Tag mark="Reversed" />}
         {fund && <FundLabel fund={fund} />}
       </span>
@@ -298,11 +299,11 @@ export function EntryLine({
   );
 }
 
-function Named({ lead, name, isLate, now }: Naming & { lead: string }) {
+function Named({ lead, number, name, isLate, now }: Naming & { lead: string; number: string }) {
   return (
     <>
       {lead}
-      <bdi>{name}</bdi>
+      <bdi>{shownName(number, name)}</bdi>
       {(isLate || now) && <b> ({isLate ? "named later" : "since renamed"})</b>}
     </>
   );

@@ -1,14 +1,16 @@
 // Turns what staff have typed into an entry, and says what looks wrong about it.
 
-import type { Fields } from "../draft";
+import { draftOf, type Fields } from "../draft";
+import { readable } from "../erasure";
 import { parseDay } from "../filter";
 import type { Entry, Kind } from "../ledger";
 import { estimatedTime, provenTime } from "../ledger-time";
 import { decimal, parseMoney, parseNumber, withLatinDigits } from "../money";
 import { reversalMemo } from "../reversals";
+import { trusted } from "../trust";
 import { count, DAY_MS, day, iso } from "../words";
 import { type Payee, parseParty, payeeAsTyped, payeesOf } from "./party";
-import { newPayeeId } from "./payee-names";
+import { named, newPayeeId, spelling } from "./payee-names";
 import type { Recording, Staff } from "./store";
 
 const MEMO_CHARACTERS_MAX = 200;
@@ -23,10 +25,14 @@ const USUAL_DAYS_OFFLINE = 27;
 const USUAL_CENTS_MAX = 100_000_000_000n;
 /** Nine to fourteen digits, however they are spaced. The numbers that the app draws for payees have fifteen. */
 const TELEPHONE = /(?<!\d)\d(?:[ ().-]*\d){8,13}(?!\d)/;
+const LIKE_A_TELEPHONE = "This looks like a telephone number, and anyone could read it.";
 const HOUR_MS = 3_600_000;
 /** After so many hours, which is 114 years, the ids start again from the least. */
 const HOURS_IN_IDS = 1_000_000n;
 const IDS_PER_HOUR = 9_000_000n;
+
+/** It is kept in `localStorage`, because a phone may close the app while its holder looks something up. */
+export const entryDraft = (kind: Kind) => draftOf(`${kind}.${trusted.phone.network}`, localStorage);
 
 /** Throws an error for the form to show if a field cannot be used. */
 export function parseEntry(kind: Kind, fields: Fields, staff: Staff): Recording {
@@ -72,15 +78,23 @@ export function fieldsOf({ entry, newPayee }: Recording, staff: Staff): Fields {
     party: newPayee ?? (payee ? payeeAsTyped(payee, staff) : `${party || ""}`),
     category: `${category}`,
     country: `${country}`,
-    memo,
+    memo: readable(memo) ?? "",
   };
 }
 
-export function paidTo(entry: Entry, { id, name, isNew }: Payee): Recording {
-  return { entry: { ...entry, party: id }, newPayee: isNew ? name : undefined };
+export function paidTo(entry: Entry, { id, name, isNew, namesakes }: Payee): Recording {
+  return { entry: { ...entry, party: id }, newPayee: isNew ? readable(name) : undefined, namesakes };
+}
+
+/** The same payment, to a new payee who has the `name` of some that the ledger has. */
+export function paidToNamesake(entry: Entry, name: string, staff: Staff): Recording {
+  const same = named(staff.choices?.payees ?? []).filter((payee) => spelling(payee.name) === spelling(name));
+  return paidTo(entry, { id: newPayeeId(entry.charity), name, isNew: true, namesakes: same.map(({ id }) => id) });
 }
 
 function limited(what: string, text: string, charactersMax: number): string {
+  if (text.includes("\0"))
+    throw new Error(`the ${what} has a NUL character, which the ledger cannot hold. Type it again`);
   const { length } = [...text];
   if (length <= charactersMax) return text;
   throw new Error(`the ${what} has ${count(length, "character")}. Shorten it to ${charactersMax}`);
@@ -96,19 +110,19 @@ export function reversalOf(entry: Entry): Entry {
 
 /** What to check before this is recorded, each as the field and the reason. */
 export function warningsAbout(recording: Recording, staff: Staff): [field: string, why: string][] {
-  const { amount, at } = recording.entry;
+  const { kind, amount, at, party } = recording.entry;
   const reasons = {
     amount: amount >= USUAL_CENTS_MAX && "It is unusually large.",
     date: dateWarning(at),
     payee: payeeWarning(recording, staff),
+    donor: kind === "donation" && TELEPHONE.test(`${party}`) && LIKE_A_TELEPHONE,
   };
   return Object.entries(reasons).flatMap(([field, why]) => (why ? [[field, why]] : []));
 }
 
 function payeeWarning({ entry: { kind, party }, newPayee }: Recording, staff: Staff): string | undefined {
   if (kind !== "payment" || !party || payeesOf(staff).some(({ id }) => id === party)) return undefined;
-  if (TELEPHONE.test(withLatinDigits(newPayee ?? `${party}`)))
-    return "This looks like a telephone number, and anyone could read it.";
+  if (TELEPHONE.test(withLatinDigits(newPayee ?? `${party}`))) return LIKE_A_TELEPHONE;
   return staff.choices && !newPayee ? `This phone knows no payee of your charity with the number ${party}.` : undefined;
 }
 

@@ -5,6 +5,7 @@
 
 import { Cell } from "../cell";
 import { csvCell, csvLine } from "../csv";
+import { shownMemo } from "../erasure";
 import { money } from "../money";
 import { remember } from "../remember";
 import { trusted } from "../trust";
@@ -57,12 +58,16 @@ export function dismissLoss() {
 }
 
 function inWords({ entry: { at, kind, amount, fund, party, memo }, newPayee }: Slip): string {
-  return `${day(at)}: ${kind} of ${money(amount)}, fund ${fund}, party ${newPayee ?? party}${memo && `, “${memo}”`}`;
+  return `${day(at)}: ${kind} of ${money(amount)}, fund ${fund}, party ${newPayee ?? party}${memo && `, “${shownMemo(memo)}”`}`;
 }
 
 export function asCsv(slips: Slip[]): Blob {
-  const columns = ["id", "at", "kind", "amount", "fund", "party", "memo"] as const;
+  const columns = ["id", "at", "kind", "amount", "fund", "party"] as const;
   const line = ({ entry, newPayee }: Slip) =>
-    csvLine([...columns.map((column) => csvCell(column, entry[column])), csvCell("", newPayee)]);
-  return new Blob(["\ufeff", csvLine([...columns, "new_payee"]), ...slips.map(line)], { type: "text/csv" });
+    csvLine([
+      ...columns.map((column) => csvCell(column, entry[column])),
+      csvCell("", shownMemo(entry.memo)),
+      csvCell("", newPayee),
+    ]);
+  return new Blob(["\ufeff", csvLine([...columns, "memo", "new_payee"]), ...slips.map(line)], { type: "text/csv" });
 }

@@ -8,13 +8,14 @@
 
 import { type Signed, type Sql, sql, TrothError } from "troth";
 import { Cell } from "../cell";
+import { erasureCount, readingMarks } from "../erasure";
 import { type Entry, grantOf, insertion, payeeInsertion } from "../ledger";
 import { witness } from "../lies";
 import { presentPayees } from "../names";
 import { completeReversal, soleReversal } from "../reversals";
 import { trusted } from "../trust";
 import { called, newPayeeId } from "./payee-names";
-import { kept, type Move, moveSlip, type Progress, read, type Slip, type Staff } from "./store";
+import { kept, knownPayees, type Move, moveSlip, type Progress, read, type Slip, type Staff } from "./store";
 
 const RETRY_MS = 5_000;
 
@@ -57,7 +58,7 @@ export async function send() {
 }
 
 const ask = async <Row>(statement: (asOf: Sql) => Sql) =>
-  (await witness(trusted.phone.query<Row>(statement(sql``), { cached: false }))).rows;
+  (await readingMarks(() => witness(trusted.phone.query<Row>(statement(sql``), { cached: false })))).rows;
 
 async function sign(slip: Slip, staff?: Staff): Promise<Move> {
   // Servers give a revoked key no receipt, so its slips would expire and be signed again for ever.
@@ -72,7 +73,12 @@ async function sign(slip: Slip, staff?: Staff): Promise<Move> {
       const reason = "the ledger no longer has that entry as this phone knew it";
       return { progress: { status: "refused", reason, code: "entry_changed", byPhone: true } };
     }
-    const { entry, naming } = await withPayee({ ...slip, entry: completed }, staff);
+    const paid = await withPayee({ ...slip, entry: completed }, staff);
+    if (!paid) {
+      const reason = "several payees of the charity now have that name";
+      return { progress: { status: "refused", reason, code: "payee_unclear", byPhone: true } };
+    }
+    const { entry, naming } = paid;
     const statements = [insertion(entry), ...soleReversal(entry), ...naming];
     return { entry, progress: { status: "signed", signed: await witness(trusted.phone.sign(slip.key, statements)) } };
   } catch (error) {
@@ -82,16 +88,30 @@ async function sign(slip: Slip, staff?: Staff): Promise<Move> {
   }
 }
 
-/** A payee that was new when it was typed may since have been named by another phone, or by the charity's manager. */
-async function withPayee({ entry, newPayee }: Slip, staff?: Staff): Promise<{ entry: Entry; naming: Sql[] }> {
+/**
+ * A payee that was new when it was typed may since have been named by another phone, or by the charity's manager.
+ * It gives nothing if several have been, since only staff can tell which they meant.
+ */
+async function withPayee(
+  { entry, newPayee, namesakes }: Slip,
+  staff?: Staff,
+): Promise<{ entry: Entry; naming: Sql[] } | undefined> {
   if (!newPayee) return { entry, naming: [] };
   const { charity } = entry;
   // The count comes first, so that a payee who is missing from the list is also missing from it.
   const [all] = await ask<{ count: bigint }>(
     () => sql`SELECT count(*) AS count FROM payees WHERE charity = ${charity}`,
   );
-  const payees = await presentPayees(ask, charity, staff?.charity === charity ? staff.choices?.payees : []);
-  const [known] = called(newPayee, payees);
+  const payees = await presentPayees(
+    ask,
+    charity,
+    staff?.charity === charity ? knownPayees(staff, await erasureCount(ask)) : [],
+  );
+  const [known, another] = called(
+    newPayee,
+    payees.filter(({ id }) => !namesakes?.includes(id)),
+  );
+  if (another) return undefined;
   const paid = { ...entry, party: known?.id ?? newPayeeId(charity) };
   return { entry: paid, naming: known ? [] : payeeInsertion(paid, newPayee, all?.count ?? 0n) };
 }

@@ -27,7 +27,7 @@ const BY_CONSTRAINT = new Map<string | undefined, Refusal>([
 const BY_CODE = new Map<string | undefined, string>([
   ["over_quota", "Your charity has used up its storage for now."],
   ["write_out_of_scope", "This phone's key may not record entries. Ask your charity to allow that."],
-  ["key_revoked", "This phone's key was revoked. Have a new one authorised."],
+  ["key_revoked", "The key that it was recorded with was revoked. It can be sent again with a new one."],
   ["key_expired", "This phone's key has expired. Ask your charity to extend it."],
   ["key_over_quota", "This phone has used up its share of your charity's storage. Wait, or ask for a larger share."],
 ]);
@@ -42,6 +42,7 @@ export function refusalOf(
   balance?: bigint,
 ): Refusal {
   if (code === "entry_changed") return { words: "The entry that it reverses has since been changed or deleted." };
+  if (code === "payee_unclear") return { words: "Several payees now have this name. Edit the entry, and choose one." };
   if (constraint === "solvent" && balance !== undefined && balance >= (amount < 0n ? -amount : amount)) {
     return { words: "The fund had too little when this was sent, but has enough now.", resend: "same" };
   }

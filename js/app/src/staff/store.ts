@@ -20,6 +20,8 @@ export interface Staff {
   funds: Fund[];
   /** Missing on a network without names. */
   choices?: Choices;
+  /** How many values the network had erased when `funds` and `choices` were read. */
+  erasures?: bigint;
 }
 
 export type Progress =
@@ -34,6 +36,8 @@ export interface Recording {
   entry: Entry;
   /** The name of the entry's payee, if the ledger does not have that payee yet. The entry's `party` is then provisional. */
   newPayee?: string;
+  /** The payees of that name whom staff have said that they do not mean. */
+  namesakes?: bigint[];
 }
 
 /** An entry on its way to the ledger. */
@@ -49,10 +53,12 @@ export interface Slip extends Recording {
   step: number;
   /** It was discarded when it had just been signed. That signature may be paid, but it gets no other. */
   isUnwanted?: boolean;
+  /** How many values the network had erased when this was last compared with the ledger. */
+  erasures?: bigint;
 }
 
 /** A slip's next step. The entry is given if signing has completed it. */
-export type Move = Pick<Slip, "progress"> & Partial<Pick<Slip, "entry">>;
+export type Move = Pick<Slip, "progress"> & Partial<Recording>;
 
 interface Schema extends DBSchema {
   staff: { key: string; value: Staff };
@@ -104,6 +110,10 @@ export async function read() {
   return now;
 }
 
+/** The payees that need not be read again, now that the network has made so many `erasures`. */
+export const knownPayees = (staff: Staff, erasures: bigint) =>
+  ((staff.erasures ?? 0n) === erasures && staff.choices?.payees) || [];
+
 /** `change` is given what is stored now, which another tab may have written, and may decline. */
 export function changeStaff(change: (old?: Staff) => Staff | undefined) {
   return write("staff", async (store) => {
@@ -113,13 +123,14 @@ export function changeStaff(change: (old?: Staff) => Staff | undefined) {
 }
 
 /** Adding the same entry again does nothing, so a second tap is harmless. If this throws, nothing was added. */
-export function addSlip(key: Key, { entry, newPayee }: Recording) {
+export function addSlip(key: Key, { entry, newPayee, namesakes }: Recording) {
   const slip = {
     network: trusted.phone.network,
     row: `${entry.id}`,
     key,
     entry,
     newPayee,
+    namesakes,
     progress: { status: "draft" },
     step: 0,
   };
@@ -131,6 +142,16 @@ export function moveSlip({ number, step }: Slip, move: Move) {
   return write("slips", async (store) => {
     const stored = await store.get(number);
     if (stored?.step === step && !isDiscarded(stored)) await store.put({ ...stored, ...move, step: step + 1 });
+  });
+}
+
+/** For saved slips, which no tab moves on any more. */
+export function changeSlips(slips: Slip[], change: (stored: Slip) => Slip) {
+  return write("slips", async (store) => {
+    for (const { number } of slips) {
+      const stored = await store.get(number);
+      if (stored) await store.put(change(stored));
+    }
   });
 }
 

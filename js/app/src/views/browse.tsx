@@ -1,6 +1,7 @@
 import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
 import { draftOf } from "../draft";
+import { erasedOn, isErased, type Text } from "../erasure";
 import * as ledger from "../ledger";
 import { money } from "../money";
 import { charityNames, namesOfCharity, withCharityNames } from "../names";
@@ -83,7 +84,8 @@ export function Charities() {
 export function Charity({ charity }: { charity: bigint }) {
   const list = useFunds((ask) => ledger.fundsOf(ask, charity), "", charity);
   const { name, former = [] } = list.checked.answer?.value.owner ?? {};
-  const about = former.length ? `Formerly called ${former.map((other) => `“${other}”`).join(", ")}` : undefined;
+  const quote = (other: Text) => (isErased(other) ? `by a name that was ${erasedOn(other)}` : `“${other}”`);
+  const about = former.length ? `Formerly called ${former.map(quote).join(", ")}` : undefined;
   return (
     <Page title={charityLabel(charity, name)} about={about} back={["#/charities", "Charities"]} share={useCell(route)}>
       <FundList {...list} whenEmpty="No fund belongs to a charity with this number." />

@@ -5,13 +5,14 @@ import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
 import { countryName } from "../countries";
 import { isLate } from "../cutoffs";
+import { erasedOn, isErased, markOf, shownMemo, type Text } from "../erasure";
 import * as ledger from "../ledger";
 import { grouped, money } from "../money";
 import { charityNames, type EntryNames, hasNames, type Naming, withNames } from "../names";
 import { numbered } from "../parts/fund-label";
 import { Page } from "../parts/page";
 import { Tag } from "../parts/revisions";
-import { SaveButton } from "../parts/saver";
+import { SaveButton } from "../parts/save-button";
 import { Stamp } from "../parts/stamp";
 import { reversalsOf } from "../reversals";
 import { type Writer, writers } from "../revisions";
@@ -25,9 +26,9 @@ type Facts = Record<string, string>;
 /** `deleter` is set on a version that was deleted. */
 type Traced = ledger.Version & { deleter?: Writer };
 
-/** Every version of a row, newest first. It must be the first statement of its question. */
-async function trace<Row>(ask: Ask, statement: Sql): Promise<(Row & Traced)[]> {
-  const rows = await ask<Row & ledger.Version>(() => statement);
+/** Every version of a row, newest first. `text` is its column of text. It must be the first statement of its question. */
+async function trace<Row>(ask: Ask, table: Sql, id: bigint, text: string): Promise<(Row & Traced)[]> {
+  const rows = await ask<Row & ledger.Version>(() => ledger.everyVersion(table, id, markOf(`t.${text}`)));
   const deletions = rows.flatMap(({ until }, n) => (until !== null && isDeleted(rows, n) ? [{ version: until }] : []));
   const writerOf = await writers(ask, deletions);
   return rows.map((row) => ({ ...row, deleter: row.until === null ? undefined : writerOf(row.until) }));
@@ -38,15 +39,18 @@ const isDeleted = (rows: ledger.Version[], n: number) =>
 
 function withName(number: string | bigint, naming?: Naming): string {
   const late = naming?.isLate ? ", named only after this was recorded" : "";
-  return numbered(`${number}${late}`, naming?.name) + (naming?.now ? `. Since renamed ${naming.now}` : "");
+  const now = isErased(naming?.now) ? `, to a name that was ${erasedOn(naming.now)}` : ` ${naming?.now}`;
+  return numbered(`${number}${late}`, naming?.name) + (naming?.now ? `. Since renamed${now}` : "");
 }
 
 export function EntryHistory({ id }: { id: bigint }) {
   type Stored = ledger.Entry & { category: bigint; country: bigint };
   type Row = Stored & Traced & { names: EntryNames };
-  const statement = ledger.everyVersion(sql`entries`, id);
   const history = useChecked(async (ask) => {
-    const versions = (await trace<Stored>(ask, statement)).map((row) => ({ ...row, version: row.since }));
+    const versions = (await trace<Stored>(ask, sql`entries`, id, "memo")).map((row) => ({
+      ...row,
+      version: row.since,
+    }));
     const reversible = versions.find(({ until, amount }) => until === null && amount > 0n);
     const [fundIds, owners] = [versions.map(({ fund }) => fund), versions.map(({ charity }) => charity)];
     const [rows, reversals, funds, charities, hasCountryCodes, replaced] = await Promise.all([
@@ -64,7 +68,7 @@ export function EntryHistory({ id }: { id: bigint }) {
     Kind: ledger.kindName(row.kind),
     Amount: money(row.amount),
     Date: moment(row.at),
-    Memo: row.memo,
+    Memo: shownMemo(row.memo),
     "From or to": row.party
       ? withName(`${{ donation: "Donor", payment: "Payee" }[row.kind] ?? "Party"} ${row.party}`, row.names.payee)
       : "Unknown",
@@ -123,10 +127,9 @@ export function EntryHistory({ id }: { id: bigint }) {
 
 export function FundHistory({ id }: { id: bigint }) {
   type Row = ledger.Fund & { budget: bigint };
-  const statement = ledger.everyVersion(sql`funds`, id);
-  const history = useChecked((ask) => trace<Row>(ask, statement), "");
+  const history = useChecked((ask) => trace<Row>(ask, sql`funds`, id, "name"), "");
   const facts = (row: Row & Traced): Facts => ({
-    Name: row.name,
+    Name: isErased(row.name) ? `(Name ${erasedOn(row.name)})` : row.name,
     Charity: `${row.charity}`,
     Budget: money(row.budget),
   });
@@ -141,7 +144,7 @@ export function FundHistory({ id }: { id: bigint }) {
 }
 
 /** `rows` are newest first. */
-function Versions<Row extends Traced>(props: {
+function Versions<Row extends Traced & { memo?: Text; name?: Text }>(props: {
   rows: Row[];
   facts(row: Row): Facts;
   name: string;
@@ -149,9 +152,10 @@ function Versions<Row extends Traced>(props: {
   id: bigint;
 }) {
   const { rows, facts, name, table, id } = props;
-  const saved = async (signal: AbortSignal) => ({
-    statement: ledger.everyVersion(table, id, (await columnsOf(table, signal)).savedName),
-  });
+  async function saved(signal: AbortSignal) {
+    const { savedName, marksOf } = await columnsOf(table, signal);
+    return { statement: ledger.everyVersion(table, id, marksOf(sql`t`), savedName) };
+  }
   if (!rows.length) return <p class="card empty">The ledger has never held a row with this number.</p>;
   return (
     <section>
@@ -162,6 +166,7 @@ function Versions<Row extends Traced>(props: {
       <ol class="card timeline">
         {rows.flatMap((row, n) => {
           const before = rows[n + 1]?.until === row.since ? rows[n + 1] : undefined;
+          const text = row.memo ?? row.name;
           return [
             isDeleted(rows, n) && (
               <li key={`${row.since} deleted`}>
@@ -180,6 +185,11 @@ function Versions<Row extends Traced>(props: {
                   "When the network was founded"
                 )}
               </p>
+              {isErased(text) && (
+                <p class="small">
+                  <Tag mark="Erased" /> Its {row.memo ? "memo" : "name"} was erased on {moment(text.erasedAt)}.
+                </p>
+              )}
               {(before || row.until !== null || "budget" in row) && (
                 <FactList facts={facts(row)} before={before && facts(before)} />
               )}

@@ -4,10 +4,11 @@ import { useCell } from "../cell";
 import { usePresent } from "../checked";
 import { DEMO_CHARITY, grant as grantInDemo, liar } from "../demo";
 import { draftOf, type Fields } from "../draft";
-import { balanceOfFund, entriesNumbered, fundsOf, grantOf, isCharity, totalsByFund } from "../ledger";
+import { erasedOn, isErased } from "../erasure";
+import { balanceOfFund, entriesNumbered, grantOf, isCharity, totalsByFund } from "../ledger";
 import { estimatedTime } from "../ledger-time";
 import { parseNumber } from "../money";
-import { charityNames, choicesOf } from "../names";
+import { charityNames } from "../names";
 import { AtRisk, Loss } from "../parts/at-risk";
 import { Field, Form, useAction } from "../parts/form";
 import { Recorder } from "../parts/recorder";
@@ -16,6 +17,7 @@ import { type Present, Slips, useShownSlips } from "../parts/slips";
 import { Stamp } from "../parts/stamp";
 import { reversalsOf } from "../reversals";
 import { parseRoute } from "../route";
+import { renewCopies, watchForErasures } from "../staff/copies";
 import { expiredAt, keyScopeOf, limitsInWords } from "../staff/key-scope";
 import { isPending, isSaved } from "../staff/outbox";
 import { isUnaffordable } from "../staff/refusal";
@@ -25,6 +27,9 @@ import { moment, spaced } from "../words";
 
 export { Reverser } from "../parts/reverser";
 export { Authorise } from "./authorise";
+
+// Every phone loads this module soon after it starts, whichever page it shows.
+watchForErasures();
 
 export function StaffView() {
   const [now, { run, problem }] = [useCell(kept), useAction()];
@@ -89,20 +94,15 @@ function Desk({ staff }: { staff: Staff }) {
   const checked = usePresent(
     async (ask) => {
       const grant = await grantOf(ask, key.publicKey);
-      const [scope, funds, choices, names, exists] = await Promise.all([
+      const newest = kept.value?.staff?.key.publicKey === key.publicKey ? kept.value.staff : staff;
+      const [scope, copies, names, exists] = await Promise.all([
         grant && keyScopeOf(ask, key.publicKey),
-        grant ? fundsOf(ask, charity) : [],
-        grant &&
-          choicesOf(
-            ask,
-            charity,
-            kept.value?.staff?.key.publicKey === key.publicKey ? kept.value.staff.choices : undefined,
-          ),
+        renewCopies(ask, newest, !!grant),
         charityNames(ask, [charity]),
         !!grant || isCharity(ask, charity),
       ]);
       await changeStaff((old) =>
-        old?.key.publicKey === key.publicKey ? { ...old, grant, scope, funds, choices } : undefined,
+        old?.key.publicKey === key.publicKey ? { ...old, grant, scope, ...copies } : undefined,
       );
       const [saved, totals] = await Promise.all([entriesNumbered(ask, savedIds), totalsByFund(ask, shortFunds)]);
       const rows = new Map(saved.map((row) => [row.id, row]));
@@ -122,7 +122,7 @@ function Desk({ staff }: { staff: Staff }) {
   const { present, reversals, balances, name, isUnknown } = checked.answer?.value ?? {};
   const standing = !grant ? (isUnknown ? "unknown" : "waiting") : grant.revoked ? "revoked" : "granted";
   const expired = expiredAt(scope, checked.answer?.warrants[0]?.time ?? estimatedTime());
-  const called = name && <bdi> ({name})</bdi>;
+  const called = name && <bdi> ({isErased(name) ? `name ${erasedOn(name)}` : name})</bdi>;
   useEffect(() => {
     const timer = !grant && checked.answer ? setTimeout(() => setTurn(turn + 1), 2000) : undefined;
     return () => clearTimeout(timer);

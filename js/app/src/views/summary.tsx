@@ -4,6 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { sql } from "troth";
 import { useCell } from "../cell";
 import { type Ask, type Question, useChecked } from "../checked";
+import { readable, shownName, type Text } from "../erasure";
 import { fundName, fundsNumbered } from "../ledger";
 import { money } from "../money";
 import { charityNames, payeeNames } from "../names";
@@ -25,12 +26,13 @@ interface Payee {
   party: bigint;
   entries: bigint;
   paid: bigint;
-  name?: string;
+  name?: Text;
 }
 
 interface Figures {
   payees?: Payee[];
   name?: string;
+  isUnknownFund?: boolean;
   /** It is `null` if there is no gift. */
   median?: bigint | null;
 }
@@ -49,7 +51,11 @@ async function figuresOf({ of, id }: Subject, ask: Ask, show: (part: Figures) =>
     const name = of === "fund" ? fund && fundName(fund) : charityLabel(id, (await charityNames(ask, [id])).get(id));
     const parties = greatest.map(({ party }) => party);
     const names = await payeeNames(ask, charity, parties);
-    const part = { name, payees: greatest.map((payee) => ({ ...payee, name: names.get(payee.party) })) };
+    const part = {
+      name,
+      isUnknownFund: of === "fund" && !fund,
+      payees: greatest.map((payee) => ({ ...payee, name: names.get(payee.party) })),
+    };
     show(part);
     return part;
   };
@@ -73,7 +79,12 @@ export function Summary(subject: Subject) {
   // A statement has more to fetch after so many bytes only if it needs every row.
   const mustStop = download === "small" && (checked.progress?.receivedBytes ?? 0) > UNASKED_BYTES_MAX;
   useEffect(() => void (mustStop && setDownload("stopped")), [mustStop]);
-  const { payees, name = `${of === "fund" ? "Fund" : "Charity"} ${id}`, median } = checked.answer?.value ?? {};
+  const {
+    payees,
+    isUnknownFund,
+    name = `${of === "fund" ? "Fund" : "Charity"} ${id}`,
+    median,
+  } = checked.answer?.value ?? {};
   return (
     <Page title="Gifts and payees" back={[`#/${of}/${id}`, name]} share={useCell(route)}>
       {download === "stopped" ? (
@@ -86,7 +97,8 @@ export function Summary(subject: Subject) {
         </p>
       ) : (
         <Stamp of={checked}>
-          {payees && (
+          {isUnknownFund && <p class="card empty">There is no fund with this number.</p>}
+          {payees && !isUnknownFund && (
             <>
               <div class="card">
                 <dl class="balance">
@@ -105,9 +117,9 @@ export function Summary(subject: Subject) {
                 {payees.map(({ party, name, entries, paid }) => (
                   <li key={`${party}`} class="line">
                     <span class="what">
-                      <bdi class="memo">{name ?? `Payee ${party}`}</bdi>
+                      <bdi class="memo">{shownName(`Payee ${party}`, name)}</bdi>
                       <span class="quiet small">
-                        {name !== undefined && `Payee ${party} · `}
+                        {readable(name) && `Payee ${party} · `}
                         {count(entries, "entry", "entries")}
                       </span>
                     </span>

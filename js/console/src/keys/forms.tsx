@@ -21,7 +21,7 @@ interface SigningProps {
 export function Signing({ to, staffToo, children }: SigningProps) {
   const [{ chosen, unlocked, stored }, verified] = [useCell(keyring), useContext(StandingContext)];
   const standing = verified?.value;
-  const mayAct = standing?.member !== undefined && (staffToo || !standing.staff);
+  const mayAct = standing?.member !== undefined && (staffToo || !standing.isStaff);
   if (unlocked && mayAct) return <>{children(unlocked, standing.member as bigint)}</>;
   if (chosen && !standing)
     return <p class="quiet">{verified?.error ? trouble(verified.error) : "Checking your key…"}</p>;
@@ -32,7 +32,7 @@ export function Signing({ to, staffToo, children }: SigningProps) {
         {file
           ? `Unlock your key to ${to}.`
           : `To ${to}, open ${staffToo ? "the key of a member or of its staff" : "a member's own key"}.`}
-        {chosen && !mayAct && (standing?.staff ? " This one is a staff key." : " No member has this one.")}
+        {chosen && !mayAct && (standing?.isStaff ? " This one is a staff key." : " No member has this one.")}
       </p>
       {file ? <Unlock file={file} /> : <OpenKeyFile />}
     </div>

@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { count, download, Icon, trouble, useCell } from "../from-app";
 import { fork, lies } from "../network";
-import { settle, unsettled } from "../writing";
+import { settle, UnknownOutcome, unsettled } from "../writing";
 import { Action } from "./action";
 
 /** What must be told on every page: forks, lies, and writes whose outcome is not known. */
@@ -11,7 +11,9 @@ export function Alerts() {
   const [endings, setEndings] = useState<string[]>([]);
   async function findOut() {
     const ending = ({ height }: { height: bigint }) => `It took effect in block ${height}.`;
-    setEndings(await Promise.all(writes.map((signed) => settle(signed).then(ending, trouble))));
+    const failure = (error: unknown) =>
+      error instanceof UnknownOutcome ? "No outcome is proven yet." : trouble(error);
+    setEndings(await Promise.all(writes.map((signed) => settle(signed).then(ending, failure))));
   }
   return (
     <div class="alerts">
@@ -34,6 +36,7 @@ export function Alerts() {
       {writes.length > 0 && (
         <Notice>
           <b>This browser has sent {count(writes.length, "write")} whose outcome is not known.</b>
+          <span>Do not repeat {writes.length > 1 ? "them" : "it"} yet.</span>
           <Action class="link" run={findOut}>
             Find out
           </Action>

@@ -5,6 +5,7 @@ import type { Sql } from "troth";
 import { count, csvCell, csvLine, download, grouped, Icon, useAction } from "../from-app";
 import { client, noteFailures } from "../network";
 import { csvValue } from "../values";
+import { askAgain } from "../verified";
 
 interface Saved {
   contents: BlobPart[];
@@ -27,6 +28,8 @@ export function Downloads({ name, statement }: { name: string; statement: Sql })
       const { contents, rows, block } = await how(statement, signal, setNews);
       const file = `${name.replace(/[^\p{L}\p{N}_]+/gu, "-")}-block-${block}.${ending}`;
       download(file, new Blob(contents, { type: "application/octet-stream" }));
+      // The file may be newer than the screen.
+      askAgain();
       const use = ending === "proof" ? " Anyone can check it with troth verify." : "";
       setNews(`Saved ${count(rows, "row")} as of block ${grouped(block)}.${use}`);
     } catch (error) {

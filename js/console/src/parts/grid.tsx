@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import type { AnyRow, Column, Value } from "troth";
 import { isNumeric, textOf } from "../values";
+import { Codes, hasSpecialLetters } from "./spelt";
 
 const CELL_LENGTH_MAX = 140;
 
@@ -47,13 +48,16 @@ export function plainColumn(column: Column): GridColumn<AnyRow> {
 function Shown({ value }: { value: Value | undefined }) {
   if (value === null) return <i class="quiet small">NULL</i>;
   const text = textOf(value);
-  if (text.length > CELL_LENGTH_MAX) {
+  const [isLong, isSpecial] = [text.length > CELL_LENGTH_MAX, hasSpecialLetters(text)];
+  if (isLong || isSpecial) {
     return (
       <details>
         <summary>
-          <bdi>{text.slice(0, 40)}…</bdi>
+          {isLong ? <bdi>{text.slice(0, 40)}…</bdi> : <bdi class="text">{text}</bdi>}
+          {isSpecial && <i class="quiet small"> special letters</i>}
         </summary>
-        <bdi class="text">{text}</bdi>
+        {isLong && <bdi class="text">{text}</bdi>}
+        <Codes text={text} />
       </details>
     );
   }

@@ -2,7 +2,8 @@
 
 import { useState } from "preact/hooks";
 import { type Sql, sql } from "troth";
-import { Field, type Fields } from "../from-app";
+import type { Privilege } from "troth/governance";
+import { Field, type Fields, moment } from "../from-app";
 import { identifier } from "../values";
 
 const WRITES = {
@@ -11,8 +12,13 @@ const WRITES = {
   ALL: "Add, change and delete rows",
 };
 
-/** For a key that `exists`, a field that is left alone keeps its limit. */
-export function ScopeFields({ tables, exists }: { tables: string[]; exists?: boolean }) {
+/** Those of a key that exists. They are `null` if it may make any write. */
+export type Present = Privilege[] | null;
+
+/** With a key's `present` privileges, a field that is left alone keeps its limit. */
+export function ScopeFields({ tables, present }: { tables: string[]; present?: Present }) {
+  const [exists, written] = [present !== undefined, present?.filter(({ write }) => write !== "ERASE")];
+  const hasEveryTable = !written || (written.length > 0 && written.every(({ table }) => table === null));
   const [writes, setWrites] = useState(exists ? "" : "INSERT");
   return (
     <>
@@ -29,11 +35,21 @@ export function ScopeFields({ tables, exists }: { tables: string[]; exists?: boo
       </label>
       {writes && (
         <fieldset class="field">
-          <legend>Only in these tables, if you tick any</legend>
+          <legend>{exists ? "In these tables" : "Only in these tables, if you tick any"}</legend>
           <div class="row">
+            {exists && (
+              <label class="tick">
+                <input type="checkbox" name="every" defaultChecked={hasEveryTable} /> <b>Every table, or only:</b>
+              </label>
+            )}
             {tables.map((name) => (
               <label key={name} class="tick">
-                <input type="checkbox" name={`table ${name}`} /> <bdi>{name}</bdi>
+                <input
+                  type="checkbox"
+                  name={`table ${name}`}
+                  defaultChecked={!hasEveryTable && written?.some(({ table }) => table === name)}
+                />{" "}
+                <bdi>{name}</bdi>
               </label>
             ))}
           </div>
@@ -47,9 +63,24 @@ export function ScopeFields({ tables, exists }: { tables: string[]; exists?: boo
   );
 }
 
-export function scopeIn({ writes = "", until, share, ...ticks }: Fields, tables: string[]): Sql {
+/** `now` is the ledger's time. */
+export function scopeIn(
+  { writes = "", until, share, every, ...ticks }: Fields,
+  tables: string[],
+  now: Date,
+  present?: Present,
+): Sql {
+  const expiry = new Date(`${until}T00:00:00Z`);
+  if (expiry <= now) throw new Error(`the key would expire on ${moment(expiry)}, which has passed. Choose a later day`);
   const chosen = tables.filter((name) => ticks[`table ${name}`]).map(identifier);
-  const on = chosen.length > 0 ? sql`ON ${sql.list(chosen)}` : sql``;
-  return sql`${Object.hasOwn(WRITES, writes) ? sql`FOR ${sql.raw(writes)} ${on}` : sql``}
+  if (writes && present !== undefined && !every === !chosen.length)
+    throw new Error("tick either some tables or every table");
+  const on = (names: Sql[]) => (names.length > 0 ? sql`ON ${sql.list(names)}` : sql``);
+  // The new list replaces the old one, and the form has no field for erasing.
+  const privileges = (present ?? [])
+    .filter(({ write }) => write === "ERASE")
+    .map(({ table }) => sql`FOR ERASE ${on(table === null ? [] : [identifier(table)])}`)
+    .reduce((all, one) => sql`${all} ${one}`, sql`FOR ${sql.raw(writes)} ${on(chosen)}`);
+  return sql`${Object.hasOwn(WRITES, writes) ? privileges : sql``}
     ${until ? sql`VALID UNTIL ${until}` : sql``} ${share ? sql`QUOTA ${Number(share)} PERCENT` : sql``}`;
 }

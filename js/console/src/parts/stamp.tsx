@@ -34,13 +34,14 @@ export function Stamp<T>({ of, children }: { of: Verified<T>; children(value: T)
           <span>Asking a server for proof…</span>
         </div>
       )}
-      {value !== undefined && <Grounds warrants={warrants} askedMs={askedMs} again={again} />}
+      {value !== undefined && <Grounds warrants={warrants} askedMs={askedMs} hasFailed={!!error} again={again} />}
       {value !== undefined && <div class={error ? "answer old" : "answer"}>{children(value)}</div>}
     </>
   );
 }
 
-function Grounds({ warrants, askedMs, again }: { warrants: Warrant[]; askedMs: number; again: ComponentChildren }) {
+function Grounds(props: { warrants: Warrant[]; askedMs: number; hasFailed: boolean; again: ComponentChildren }) {
+  const { warrants, askedMs, hasFailed, again } = props;
   const [, tick] = useState({});
   useEffect(() => {
     const timer = setInterval(() => tick({}), 1000);
@@ -52,7 +53,7 @@ function Grounds({ warrants, askedMs, again }: { warrants: Warrant[]; askedMs: n
   const erasures = Math.max(...warrants.map((one) => one.erasures));
   const ageMs = elapsedMs() - askedMs;
   return (
-    <details class={ageMs < CURRENT_MS ? "stamp current" : "stamp waiting"}>
+    <details class={ageMs < CURRENT_MS && !hasFailed ? "stamp current" : "stamp waiting"}>
       <summary>
         <Icon name="checked" />
         <span>

@@ -62,7 +62,7 @@ function Chosen({ publicKey }: { publicKey: string }) {
         {!standing && "Checking this key…"}
         {standing && standing.member === undefined && "No member has this key"}
         {standing?.member !== undefined &&
-          `This is ${standing.staff ? "a staff key" : "the own key"} of member ${standing.member}`}
+          `This is ${standing.isStaff ? "a staff key" : "the own key"} of member ${standing.member}`}
       </h2>
       {standing && standing.member === undefined && (
         <p>To join, give the public key to a member, who proposes to admit you. Then read it out to them.</p>

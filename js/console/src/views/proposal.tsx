@@ -3,18 +3,19 @@ import { type Key, sql } from "troth";
 import { type Proposal, readProposal } from "troth/governance";
 import { spaced } from "../from-app";
 import { Signing } from "../keys/forms";
-import { hasApproved, useStanding } from "../keys/standing";
+import { hasApproved, useApprover, useStanding } from "../keys/standing";
 import { client } from "../network";
 import { Action } from "../parts/action";
 import { Notice } from "../parts/alerts";
 import { Page } from "../parts/page";
+import { Spelt } from "../parts/spelt";
 import { Stamp } from "../parts/stamp";
 import { useVerified } from "../verified";
 import { write } from "../writing";
 import { StateTag } from "./proposals";
 
 export function ProposalView({ id }: { id: string }) {
-  const member = useStanding()?.member;
+  const member = useApprover();
   const verified = useVerified(
     async ({ signal, cite }) => {
       const found = await readProposal(client, id, { signal });
@@ -40,13 +41,15 @@ export function ProposalView({ id }: { id: string }) {
                 </div>
                 <Changes changes={proposal.changes} />
                 {proposal.warnings.map((warning) => (
-                  <Notice key={warning}>{warning}</Notice>
+                  <Notice key={warning}>
+                    <span class="lines-kept">{warning}</span>
+                  </Notice>
                 ))}
                 <div class="quiet small">
                   Member {proposal.member} proposed it, with the title below. Go by the list of changes, since a title
                   can say anything.
                   <blockquote>
-                    <bdi>{proposal.title}</bdi>
+                    <Spelt text={proposal.title} />
                   </blockquote>
                 </div>
               </section>
@@ -97,7 +100,7 @@ export function Changes({ changes }: { changes: string[] }) {
 
 /** Each button keeps its place, so that a second tap cannot land on another. */
 function Decision({ signer, member, proposal }: { signer: Key; member: bigint; proposal: Proposal }) {
-  const [{ id }, isOwnKey, [done, setDone]] = [proposal, !useStanding()?.staff, useState("")];
+  const [{ id }, isOwnKey, [done, setDone]] = [proposal, !useStanding()?.isStaff, useState("")];
   const isApproved = hasApproved(proposal, member);
   const send = (statement: ReturnType<typeof sql>, news: string) => () =>
     write(signer, statement).then(() => setDone(news));

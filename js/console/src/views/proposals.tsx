@@ -1,24 +1,21 @@
 import { useState } from "preact/hooks";
 import { listProposals, type ProposalSummary } from "troth/governance";
-import { hasApproved, useStanding, waitsFor } from "../keys/standing";
+import { hasApproved, useApprover, waitsFor } from "../keys/standing";
 import { client } from "../network";
 import { Page, Segments } from "../parts/page";
+import { Spelt } from "../parts/spelt";
 import { Stamp } from "../parts/stamp";
 import { useVerified } from "../verified";
 
 const SHOWN_AT_FIRST = 50;
 
 export function Proposals({ all }: { all: boolean }) {
-  const [member, [shown, setShown]] = [useStanding()?.member, useState(SHOWN_AT_FIRST)];
-  const verified = useVerified(
-    async ({ signal, cite }) => {
-      const { proposals, warrants } = await listProposals(client, { all, signal });
-      cite(...warrants);
-      return proposals;
-    },
-    `${all}`,
-    10_000,
-  );
+  const [member, [shown, setShown]] = [useApprover(), useState(SHOWN_AT_FIRST)];
+  const verified = useVerified(async ({ signal, cite }) => {
+    const { proposals, warrants } = await listProposals(client, { all, signal });
+    cite(...warrants);
+    return proposals;
+  }, `${all}`);
   return (
     <Page
       title="Proposals"
@@ -50,7 +47,7 @@ export function Proposals({ all }: { all: boolean }) {
                   <li key={proposal.id}>
                     <a class="card" href={`#/proposal/${proposal.id}`}>
                       <span class="heading">
-                        <bdi class="name">{proposal.title}</bdi>
+                        <Spelt class="name" text={proposal.title} />
                         <StateTag proposal={proposal} member={member} />
                       </span>
                       <span class="quiet small">

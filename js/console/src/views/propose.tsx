@@ -4,6 +4,7 @@ import { type Key, type Sql, sql } from "troth";
 import { changesIn, proposing } from "troth/governance";
 import { draftOf, Field, type Fields, Form, Sheet } from "../from-app";
 import { Signing } from "../keys/forms";
+import { usable } from "../keys/keyring";
 import { client } from "../network";
 import { Action } from "../parts/action";
 import { Page, Segments } from "../parts/page";
@@ -107,7 +108,7 @@ function Proposer({ signer, name, usual }: { signer: Key; name: string; usual: U
   async function review(fields: Fields) {
     const statement = proposing(fields.title ?? "", kind.changes(fields));
     // This signature is only read, and is never sent.
-    setReviewed({ statement, changes: await changesIn(client, await client.sign(signer, statement)) });
+    setReviewed({ statement, changes: await changesIn(client, await client.sign(usable(signer), statement)) });
   }
   async function propose(statement: Sql) {
     const { proposal } = await write(signer, statement);

@@ -9,7 +9,9 @@ import { Downloads } from "../parts/downloads";
 import { Grid, plainColumn } from "../parts/grid";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
+import { isEmpty } from "../values";
 import { type Asker, askAgain, useVerified } from "../verified";
+import { schemaOf } from "./tables";
 
 const ROWS_MAX = 1000;
 
@@ -52,7 +54,7 @@ function Result({ here, text }: { here: Route; text: string }) {
   const verified = useVerified((ask) => firstRows(ask, text), text);
   return (
     <Stamp of={verified}>
-      {({ columns, rows, isWhole }) => (
+      {({ columns, rows, isWhole, mayShowErased }) => (
         <>
           {!isWhole && (
             <Notice>
@@ -61,6 +63,12 @@ function Result({ here, text }: { here: Route; text: string }) {
             </Notice>
           )}
           {isWhole && <Chart here={here} columns={columns} rows={rows} />}
+          {mayShowErased && (
+            <p class="quiet small">
+              An erased value reads as empty here. Select <code>erased_at(column)</code> to tell it from one that was
+              left empty.
+            </p>
+          )}
           <Downloads name="answer" statement={sql.raw(text)} />
           <Grid label="Answer" columns={columns.map(plainColumn)} rows={rows} />
           {isWhole && <p class="quiet small">The answer has {count(rows.length, "row")}, and is complete.</p>}
@@ -71,7 +79,8 @@ function Result({ here, text }: { here: Route; text: string }) {
 }
 
 /** It stops early, since an answer may be larger than the page's memory. */
-async function firstRows({ signal, cite }: Asker, text: string) {
+async function firstRows(ask: Asker, text: string) {
+  const { signal, cite } = ask;
   let [columns, rows]: [Column[], AnyRow[]] = [[], []];
   try {
     for await (const page of client.pages(sql.raw(text), { signal, cached: false })) {
@@ -84,5 +93,8 @@ async function firstRows({ signal, cite }: Asker, text: string) {
     if (!(error instanceof TrothError && error.message.startsWith("this is not a query"))) throw error;
     throw new TrothError("invalid", "This box takes only queries. To write, use troth sql.");
   }
-  return { columns, rows: rows.slice(0, ROWS_MAX), isWhole: rows.length <= ROWS_MAX };
+  const hasEmpty = rows.some((row) => Object.values(row).some(isEmpty));
+  const mayShowErased =
+    hasEmpty && (await schemaOf(ask)).tables.some((table) => table.columns.some((one) => one.isErasable));
+  return { columns, rows: rows.slice(0, ROWS_MAX), isWhole: rows.length <= ROWS_MAX, mayShowErased };
 }

@@ -1,5 +1,6 @@
 import { useRef, useState } from "preact/hooks";
 import { type Key, type Sql, sql } from "troth";
+import { privilegesIn } from "troth/governance";
 import {
   Cell,
   Field,
@@ -22,7 +23,8 @@ import { client } from "../network";
 import { Action } from "../parts/action";
 import { FileButton } from "../parts/file-button";
 import { Page } from "../parts/page";
-import { ScopeFields, scopeIn } from "../parts/scope-fields";
+import { type Present, ScopeFields, scopeIn } from "../parts/scope-fields";
+import { Spelt } from "../parts/spelt";
 import { Stamp } from "../parts/stamp";
 import { hex, size } from "../values";
 import { type Asker, useVerified } from "../verified";
@@ -33,7 +35,8 @@ import { schemaOf } from "./tables";
 interface StaffKey {
   key: Uint8Array;
   staff: string;
-  privileges?: string | null;
+  privileges: Present;
+  encoded?: Uint8Array;
   valid_until?: Date | null;
   quota_percent?: bigint | null;
   used_bytes?: bigint | null;
@@ -61,7 +64,7 @@ async function keysOf(ask: Asker, member: bigint) {
     ),
     hasScopes
       ? ask.query<StaffKey>(
-          (asOf) => sql`SELECT key, privileges, valid_until, quota_percent, used_bytes FROM troth_key_scopes ${asOf}
+          (asOf) => sql`SELECT key, encoded, valid_until, quota_percent, used_bytes FROM troth_key_scopes ${asOf}
             WHERE member = ${member}`,
         )
       : undefined,
@@ -71,8 +74,13 @@ async function keysOf(ask: Asker, member: bigint) {
     ),
   ]);
   const scopeOf = new Map(scopes?.rows.map((row) => [hex(row.key), row]));
+  // The column `privileges` has the names that the tables had when it was written.
+  async function withScope(row: StaffKey): Promise<StaffKey> {
+    const scope = scopeOf.get(hex(row.key));
+    return { ...scope, ...row, privileges: scope?.encoded ? await privilegesIn(client, scope.encoded) : null };
+  }
   return {
-    keys: keys.rows.map((row) => ({ ...scopeOf.get(hex(row.key)), ...row })),
+    keys: await Promise.all(keys.rows.map(withScope)),
     revoked: revoked.rows,
     tables: tables.filter(({ isSystem }) => !isSystem).map(({ name }) => name),
     now: warrant.time,
@@ -82,11 +90,11 @@ async function keysOf(ask: Asker, member: bigint) {
 type Task = { kind: "grant" } | { kind: "limit" | "revoke"; of: StaffKey };
 
 function Keys({ member }: { member: bigint }) {
-  const verified = useVerified((ask) => keysOf(ask, member), "", 10_000);
+  const verified = useVerified((ask) => keysOf(ask, member), "");
   const [standing, { unlocked }] = [useStanding(), useCell(keyring)];
   const [task, setTask] = useState<Task>();
   const isOwn = standing?.member === member;
-  const signer = isOwn && !standing.staff ? unlocked : undefined;
+  const signer = isOwn && !standing.isStaff ? unlocked : undefined;
   const button = (label: string, task: Task, kind = "pill") =>
     signer && (
       <button type="button" class={kind} onClick={() => setTask(task)}>
@@ -108,7 +116,7 @@ function Keys({ member }: { member: bigint }) {
               {keys.map((one) => (
                 <li key={hex(one.key)} class="card stack">
                   <div class="heading">
-                    <bdi class="name">{one.staff}</bdi>
+                    <Spelt class="name" text={one.staff} />
                     {one.valid_until && one.valid_until <= now && <span class="tag pending">Expired</span>}
                   </div>
                   <Limits of={one} />
@@ -123,13 +131,20 @@ function Keys({ member }: { member: bigint }) {
             <ul class="card lines" aria-label="Revoked keys">
               {revoked.map(({ key, staff, block }) => (
                 <li key={hex(key)} class="heading">
-                  <bdi>{staff}</bdi>
+                  <Spelt text={staff} />
                   <span class="quiet small fixed">{`${hex(key).slice(0, 8)}, in block ${block}`}</span>
                 </li>
               ))}
             </ul>
             {signer && task && (
-              <TaskSheet task={task} signer={signer} member={member} tables={tables} close={() => setTask(undefined)} />
+              <TaskSheet
+                task={task}
+                signer={signer}
+                member={member}
+                tables={tables}
+                now={now}
+                close={() => setTask(undefined)}
+              />
             )}
           </>
         )}
@@ -143,7 +158,10 @@ function Limits({ of }: { of: StaffKey }) {
     <dl class="facts">
       <dt>May</dt>
       <dd>
-        <bdi>{of.privileges ?? "make any write"}</bdi>
+        <bdi>
+          {of.privileges?.map(({ write, table }) => (table === null ? write : `${write} ON ${table}`)).join(", ") ??
+            "make any write"}
+        </bdi>
       </dd>
       <dt>Expires</dt>
       <dd>{of.valid_until ? moment(of.valid_until) : "never"}</dd>
@@ -157,8 +175,8 @@ function Limits({ of }: { of: StaffKey }) {
   );
 }
 
-function TaskSheet(props: { task: Task; signer: Key; member: bigint; tables: string[]; close(): void }) {
-  const { task, signer, member, tables, close } = props;
+function TaskSheet(props: { task: Task; signer: Key; member: bigint; tables: string[]; now: Date; close(): void }) {
+  const { task, signer, member, tables, now, close } = props;
   const [request, setRequest] = useState<KeyRequest>();
   const [[draft], isSending] = [useState(() => new Cell<Fields | undefined>(undefined)), useRef(false)];
   async function send(statement: Sql) {
@@ -167,20 +185,16 @@ function TaskSheet(props: { task: Task; signer: Key; member: bigint; tables: str
     await write(signer, statement).finally(() => (isSending.current = false));
     close();
   }
+  async function grant({ key, proof }: KeyRequest, fields: Fields) {
+    if (!fields.name) throw new Error("write whose phone it is");
+    await send(sql`GRANT KEY ${key} TO ${fields.name} WITH PROOF ${proof} ${scopeIn(fields, tables, now)}`);
+  }
 
   if (task.kind === "grant") {
     return (
       <Sheet title="Authorise a phone" onClose={close}>
         {request ? (
-          <Form
-            class="stack"
-            draft={draft}
-            onSubmit={(fields) =>
-              send(
-                sql`GRANT KEY ${request.key} TO ${fields.name ?? ""} WITH PROOF ${request.proof} ${scopeIn(fields, tables)}`,
-              )
-            }
-          >
+          <Form class="stack" draft={draft} onSubmit={(fields) => grant(request, fields)}>
             <div>
               <p>Compare this key with the one on your colleague's screen.</p>
               <p class="hex">{spaced(request.key)}</p>
@@ -197,14 +211,14 @@ function TaskSheet(props: { task: Task; signer: Key; member: bigint; tables: str
       </Sheet>
     );
   }
-  const key = hex(task.of.key);
+  const [key, present] = [hex(task.of.key), task.of.privileges];
   async function limit(fields: Fields) {
     if (!(fields.writes || fields.until || fields.share)) throw new Error("no limit has been changed");
-    await send(sql`ALTER KEY ${key} ${scopeIn(fields, tables)}`);
+    await send(sql`ALTER KEY ${key} ${scopeIn(fields, tables, now, present)}`);
   }
   return (
     <Sheet title={task.kind === "revoke" ? "Revoke this key for good?" : "Change a key's limits"} onClose={close}>
-      <bdi class="name">{task.of.staff}</bdi>
+      <Spelt class="name" text={task.of.staff} />
       <Limits of={task.of} />
       {task.kind === "revoke" ? (
         <div class="stack">
@@ -215,7 +229,7 @@ function TaskSheet(props: { task: Task; signer: Key; member: bigint; tables: str
         </div>
       ) : (
         <Form class="stack" draft={draft} onSubmit={limit}>
-          <ScopeFields tables={tables} exists />
+          <ScopeFields tables={tables} present={present} />
           <button type="submit" class="primary">
             Save the limits
           </button>

@@ -1,10 +1,11 @@
-import { type AnyRow, sql } from "troth";
+import { type AnyRow, sql, TrothError } from "troth";
 import type { Table } from "troth/governance";
+import { markedColumns, withMarks } from "../erasure";
 import { count, grouped, href, iso, parseNumber, type Route } from "../from-app";
 import { queryLink, tableLink } from "../links";
 import { after, at, orderBy, PAGE_ROWS, placeOf } from "../paging";
 import { Downloads } from "../parts/downloads";
-import { Grid, type GridColumn, plainColumn } from "../parts/grid";
+import { Grid, type GridColumn } from "../parts/grid";
 import { Page, Segments } from "../parts/page";
 import { Stamp } from "../parts/stamp";
 import { identifier, quoted } from "../values";
@@ -20,7 +21,7 @@ export function TableView({ here }: { here: Route }) {
       title={name}
       back={["#/", "Tables"]}
       action={
-        <a class="button pill" href={queryLink(`SELECT * FROM ${quoted(name)} LIMIT 100`)}>
+        <a class="button pill" href={queryLink(`SELECT * FROM ${quoted(name)}`)}>
           Query it
         </a>
       }
@@ -45,7 +46,7 @@ interface Props {
 
 async function tableCalled(ask: Asker, name: string): Promise<Table> {
   const table = (await schemaOf(ask)).tables.find((one) => one.name === name);
-  if (!table) throw new Error("this network has no table of that name");
+  if (!table) throw new TrothError("invalid", "This network has no table of that name.");
   return table;
 }
 
@@ -53,17 +54,18 @@ function Rows({ here, name }: Props) {
   const block = parseNumber(here.query.get("block") ?? "");
   const past = block === undefined ? undefined : asOfHeight(block);
   const verified = useVerified(async (ask) => {
-    const { primaryKey } = await tableCalled(ask, name);
+    const table = await tableCalled(ask, name);
+    const { primaryKey } = table;
     const [page, all] = await Promise.all([
       ask.query(
         (
           asOf,
-        ) => sql`SELECT * FROM ${identifier(name)} ${past ?? asOf} WHERE ${after(here.query.get("after"), primaryKey)}
+        ) => sql`SELECT ${withMarks(table)} FROM ${identifier(name)} ${past ?? asOf} WHERE ${after(here.query.get("after"), primaryKey)}
           ORDER BY ${orderBy(primaryKey)} LIMIT ${PAGE_ROWS + 1}`,
       ),
       ask.query<{ count: bigint }>((asOf) => sql`SELECT count(*) AS count FROM ${identifier(name)} ${past ?? asOf}`),
     ]);
-    return { ...page, primaryKey, total: all.rows[0]?.count ?? 0n };
+    return { ...page, table, primaryKey, total: all.rows[0]?.count ?? 0n };
   }, href(here));
 
   return (
@@ -74,16 +76,19 @@ function Rows({ here, name }: Props) {
         </p>
       )}
       <Stamp of={verified}>
-        {({ columns, rows, primaryKey, total }) => {
+        {({ columns, rows, table, primaryKey, total }) => {
           const history = (row: AnyRow) => (
             <a href={tableLink(name, { tab: "history", row: placeOf(row, primaryKey) })}>History</a>
           );
           return (
             <>
-              <Downloads name={name} statement={sql`SELECT * FROM ${identifier(name)} ${past ?? sql``}`} />
+              <Downloads
+                name={name}
+                statement={sql`SELECT ${withMarks(table)} FROM ${identifier(name)} ${past ?? sql``}`}
+              />
               <Grid
                 label="Rows"
-                columns={[...columns.map(plainColumn), { name: "Versions", cell: history }]}
+                columns={[...markedColumns(table, columns), { name: "Versions", cell: history }]}
                 rows={rows.slice(0, PAGE_ROWS)}
               />
               <Pager here={here} rows={rows} order={primaryKey} about={`The table has ${count(total, "row")}.`} />
@@ -104,9 +109,10 @@ interface Receipt {
 function History({ here, name }: Props) {
   const row = here.query.get("row");
   const verified = useVerified(async (ask) => {
-    const { primaryKey } = await tableCalled(ask, name);
+    const table = await tableCalled(ask, name);
+    const { primaryKey } = table;
     const order = ["_since", ...primaryKey];
-    const versions = sql`SELECT _since, _until, height(_since) AS _since_block, height(_until) AS _until_block, *
+    const versions = sql`SELECT _since, _until, height(_since) AS _since_block, height(_until) AS _until_block, ${withMarks(table)}
       FROM ${identifier(name)} FOR SYSTEM_TIME ALL WHERE ${at(row, primaryKey)}`;
     const { columns, rows } = await ask.query(
       () =>
@@ -117,7 +123,7 @@ function History({ here, name }: Props) {
     const receipts = await ask.query<Receipt>(
       () => sql`SELECT _since, member, at FROM troth_receipts WHERE _since IN (${sql.list(written)})`,
     );
-    return { columns: columns.slice(4), rows, order, versions, receipts: receipts.rows };
+    return { columns: columns.slice(4), rows, table, order, versions, receipts: receipts.rows };
   }, href(here));
 
   const event = (name: string, version: "_since" | "_until", receipts: Receipt[]): GridColumn<AnyRow> => ({
@@ -142,7 +148,7 @@ function History({ here, name }: Props) {
   });
   return (
     <Stamp of={verified}>
-      {({ columns, rows, order, versions, receipts }) => (
+      {({ columns, rows, table, order, versions, receipts }) => (
         <>
           <Downloads name={`${name}-history`} statement={versions} />
           <Grid
@@ -150,7 +156,7 @@ function History({ here, name }: Props) {
             columns={[
               event("Written", "_since", receipts),
               event("Replaced or deleted", "_until", receipts),
-              ...columns.map(plainColumn),
+              ...markedColumns(table, columns),
             ]}
             rows={rows.slice(0, PAGE_ROWS)}
           />

@@ -30,12 +30,7 @@ export function Tables() {
             {views.length > 0 && <h2>Views</h2>}
             <ul class="cards">
               {views.map(({ name, columns }) => (
-                <Card
-                  key={name}
-                  name={name}
-                  link={queryLink(`SELECT * FROM ${quoted(name)} LIMIT 100`)}
-                  columns={columns}
-                />
+                <Card key={name} name={name} link={queryLink(`SELECT * FROM ${quoted(name)}`)} columns={columns} />
               ))}
             </ul>
             <details>
