@@ -85,7 +85,6 @@ test("a key's new limits keep its tables and its right to erase, also after a re
   await members.enact("ALTER TABLE gifts RENAME TO presents");
   await openKey(page, members.keyFile(3));
   await follow(page, "Staff");
-  await expect(page.locator("main li")).toContainText("\\u{410}na");
   await enter(page, "Change its limits");
   await page.getByLabel("It may").selectOption({ label: "Add and change rows" });
   await inspect(page, "limits");
@@ -103,6 +102,7 @@ test("a key's new limits keep its tables and its right to erase, also after a re
   await page.getByLabel("presents").uncheck();
   await enter(page, "Save the limits");
   await expect(page.getByText("Tick either some tables or every table")).toBeVisible();
+  await expect(page.getByRole("dialog")).toContainText("\\u{410}na");
 });
 
 test("a staff key needs a name, and a day of expiry that has not begun", async ({ page }) => {
@@ -180,10 +180,7 @@ test("open pages follow an erasure and a rename, and mark the erased value", asy
   await expect(query.getByText("An erased value reads as empty here")).toBeVisible();
 });
 
-test("a page that was opened in an outage recovers by itself, and a view's card leads to all its rows", async ({
-  page,
-  context,
-}) => {
+test("a page that was opened in an outage recovers by itself", async ({ page, context }) => {
   await page.goto(`${site.url}#/key`);
   await expect(page.getByRole("heading", { name: "Your key" })).toBeVisible();
   await context.setOffline(true);
@@ -191,6 +188,10 @@ test("a page that was opened in an outage recovers by itself, and a view's card 
   await expect(page.getByText("Nothing could be verified")).toBeVisible({ timeout: 60_000 });
   await context.setOffline(false);
   await expectVerified(page);
+});
+
+test("a view's card leads to all its rows", async ({ page }) => {
+  await page.goto(site.url);
   await follow(page, "amounts");
   await expect(page.getByText("The answer has 150 rows, and is complete")).toBeVisible();
 });
