@@ -12,6 +12,6 @@ state: fixed
 
 **Fix.** The links have no limit. The page already stops at 1,000 rows, and says so.
 
-**Test.** "a page that was opened in an outage recovers by itself, and a view's card leads to all its rows" in `js/console/test/truthful.test.ts`.
+**Test.** "a view's card leads to all its rows" in `js/console/test/truthful.test.ts`.
 
 **Cost, and what is left.** A card fetches up to ten times as many rows.
