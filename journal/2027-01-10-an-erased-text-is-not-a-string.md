@@ -34,4 +34,5 @@ Any member's erasure thus costs each staff phone one reading of its payees. Memb
 
 ## The size
 
-The app's first script grew from 46.2 to 47.4 KB in gzip. The code that saves files is now fetched when it is first used, which brings it to 45.3 KB. The verifier's code is unchanged.
+The verifier's first part has as many bytes as before. The app's own script grew from 46.2 to 47.6 KB in gzip.
+Fetching the code that saves files on demand brought that to 45.3 KB, and was undone: on a first visit that lost its signal, the file never came, and a browser remembers a failed import until the page is loaded again.

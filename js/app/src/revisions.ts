@@ -8,6 +8,7 @@ import { VERSION } from "./aliases";
 import { arrivals } from "./arrivals";
 import type { Ask } from "./checked";
 import { type Cutoff, cutoffsOf, isBackDated } from "./cutoffs";
+import { erasedMemos } from "./erased-memos";
 import { erasureCount } from "./erasure";
 import { type Entry, entryColumns, inBatches } from "./ledger";
 import { trusted } from "./trust";
@@ -138,7 +139,7 @@ async function erasures(ask: Ask, scope: Sql, rowsMax: number): Promise<Revision
   // The schema is current only after the question's first answer.
   await ask.lastVersion();
   const count = await erasureCount(ask);
-  const found = count ? await (await import("./erased-memos")).erasedMemos(ask, scope, count, rowsMax) : [];
+  const found = count ? await erasedMemos(ask, scope, count, rowsMax) : [];
   return found === "too many" ? undefined : found.map((entry) => ({ mark: "Erased", version: 0n, entry }));
 }
 

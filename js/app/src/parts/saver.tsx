@@ -4,13 +4,31 @@ import { type Saved, saveCsv, saveProof } from "../save";
 import { trusted } from "../trust";
 import { count, moment } from "../words";
 import { useAction } from "./form";
+import { Icon } from "./icon";
+import { Sheet } from "./sheet";
 
-export interface SaverProps {
+interface Props {
   /** The file's name, without its block and its ending. */
   name: string;
   what: string;
   /** Says what is saved. It may have to ask the servers first. */
   saved(signal: AbortSignal): Saved | Promise<Saved>;
+}
+
+export function SaveButton(props: Props) {
+  const [open, setOpen] = useState(false);
+  return (
+    <>
+      <button type="button" class="pill" onClick={() => setOpen(true)}>
+        <Icon name="save" /> Save
+      </button>
+      {open && (
+        <Sheet title="Save this answer" onClose={() => setOpen(false)}>
+          <Saver {...props} />
+        </Sheet>
+      )}
+    </>
+  );
 }
 
 /** A page can show the last known state, but a file must be current. */
@@ -23,7 +41,7 @@ async function explainHalt(error: unknown, signal: AbortSignal): Promise<never> 
   throw new Error(`no server has proven anything newer than ${since}, and only a current answer can be saved`);
 }
 
-export function Saver({ name, what, saved }: SaverProps) {
+function Saver({ name, what, saved }: Props) {
   const [{ run, busy, problem }, [said, say]] = [useAction(), useState("")];
   const stop = useRef(new AbortController()).current;
   useEffect(() => () => stop.abort(), []);

@@ -20,12 +20,13 @@ import {
 } from "../reversals";
 import { type Mark, marks, type Revisions, revisions } from "../revisions";
 import { href, route } from "../route";
+import { statementFile } from "../statement-file";
 import { day } from "../words";
 import { Choice, Field, Form } from "./form";
 import { FundLabel } from "./fund-label";
 import { Icon } from "./icon";
 import { RevisionList, Tag } from "./revisions";
-import { SaveButton } from "./save-button";
+import { SaveButton } from "./saver";
 import { Sheet } from "./sheet";
 import { PartedNotice, type Sums, Totals } from "./totals";
 
@@ -174,7 +175,7 @@ export function useStatement<Above>(
           <SaveButton
             name={`openhand-${name}${inName(filter)}`}
             what={what}
-            saved={async (signal) => (await import("../statement-file")).statementFile(scope, of, filter, signal)}
+            saved={(signal) => statementFile(scope, of, filter, signal)}
           />
         )}
       </div>

@@ -12,7 +12,7 @@ import { charityNames, type EntryNames, hasNames, type Naming, withNames } from 
 import { numbered } from "../parts/fund-label";
 import { Page } from "../parts/page";
 import { Tag } from "../parts/revisions";
-import { SaveButton } from "../parts/save-button";
+import { SaveButton } from "../parts/saver";
 import { Stamp } from "../parts/stamp";
 import { reversalsOf } from "../reversals";
 import { type Writer, writers } from "../revisions";

@@ -5,7 +5,6 @@ import { useEffect } from "preact/hooks";
 import { Cell, useCell } from "../cell";
 import type { Entry } from "../ledger";
 import { Page } from "../parts/page";
-import type { SaverProps } from "../parts/saver";
 import { kept } from "../staff/store";
 import type { Subject } from "./summary";
 
@@ -23,7 +22,6 @@ function lazy<Views>(fetchViews: () => Promise<Views>) {
 const [useStaffViews, loadStaffView] = lazy(() => import("./staff"));
 const [useSummary] = lazy(() => import("./summary"));
 const [useNews] = lazy(() => import("../parts/news"));
-const [useSaver] = lazy(() => import("../parts/saver"));
 
 export { loadStaffView };
 
@@ -45,11 +43,6 @@ function StaffReverser(props: { entry: Entry }) {
 export function LazyNews() {
   const parts = useNews();
   return parts ? <parts.News /> : parts === null && <Unavailable />;
-}
-
-export function LazySaver(props: SaverProps) {
-  const parts = useSaver();
-  return parts ? <parts.Saver {...props} /> : parts === null && <Unavailable />;
 }
 
 export function LazySummary(subject: Subject) {
