@@ -14,7 +14,10 @@ mod writing;
 use crate::{
     Accepted, Backoff, Call, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PageRequest, PagedQuery,
     Platform, Question, RequestTask, SharedClient, SignatureCache, Step, TrustedState, Warrant,
-    request::buffers::Buffers, trust::clock::TimeBound, trust::question::Reached,
+    budget::{Budget, Device, Purpose},
+    request::buffers::Buffers,
+    trust::clock::TimeBound,
+    trust::question::Reached,
 };
 use futures_util::future::{Either, select};
 use std::{
@@ -42,7 +45,7 @@ const HOME_WAIT_MIN: Duration = Duration::from_secs(1);
 /// One light client. It is cheap to make, and its requests may overlap.
 #[derive(Debug)]
 pub struct LightClientOn<D> {
-    pub(crate) platform: Arc<D>,
+    pub(crate) platform: Arc<Device<D>>,
     client: Arc<SharedClient>,
     backoff: Arc<Mutex<Backoff>>,
     /// See [`Self::writer`].
@@ -73,7 +76,7 @@ impl<D: Platform> LightClientOn<D> {
         Self {
             client: client.into(),
             backoff: backoff.into(),
-            platform: platform.into(),
+            platform: Device::new(platform).into(),
             writers: Arc::default(),
             write_began: None,
             reads_last_known: false,
@@ -209,7 +212,8 @@ impl<D: Platform> LightClientOn<D> {
             while let Some((request, task)) = self.next_task(reading)? {
                 tasks.push(Box::pin(async move {
                     let mut called = Called { light_client: self, servers: Vec::new() };
-                    let result = self.carry(task, &mut called, &request.heard, buffers).await;
+                    let budget = &self.budget_until(task.deadline());
+                    let result = self.carry(task, budget, &mut called, &request.heard, buffers).await;
                     (request, result, called)
                 }));
             }
@@ -337,8 +341,29 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     pub(crate) async fn run<Q: Question>(&self, task: RequestTask<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        let budget = &self.budget_until(task.deadline());
+        self.run_on(budget, task).await
+    }
+
+    fn budget_until(&self, deadline: Duration) -> Budget {
+        let now = self.now().steady;
+        Budget::new(now, deadline, self.client().selector.servers())
+    }
+
+    /// The budget of a request that begins now.
+    fn budget(&self) -> Budget {
+        let timeout = self.limits().timeout;
+        self.budget_until(self.now().steady.saturating_add(timeout))
+    }
+
+    async fn run_on<Q: Question>(
+        &self,
+        budget: &Budget,
+        task: RequestTask<Q>,
+    ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
         let mut called = Called { light_client: self, servers: Vec::new() };
-        let (mut accepted, then) = self.carry(task, &mut called, &AtomicUsize::new(0), &Buffers::default()).await?;
+        let (mut accepted, then) =
+            self.carry(task, budget, &mut called, &AtomicUsize::new(0), &Buffers::default()).await?;
         drop(called);
         accepted.warrant.age += self.now().since(then);
         Ok(accepted)
@@ -347,6 +372,7 @@ impl<D: Platform> LightClientOn<D> {
     async fn exchange<Q: Question>(
         &self,
         task: &mut RequestTask<Q>,
+        budget: &Budget,
         called: &mut Called<'_, D>,
         heard: &AtomicUsize,
         buffers: &Buffers,
@@ -357,8 +383,8 @@ impl<D: Platform> LightClientOn<D> {
         let mut event = Event::Wake;
         let began = self.now().steady;
         let is_awaited = &AtomicBool::new(false);
-        let mut cross_check = None;
-        let mut hint = if D::FETCHES_HINTS { self.seek_hint(task.expected(), began) } else { None };
+        let (mut cross_check, mut is_unchecked) = (None, false);
+        let mut hint = if D::FETCHES_HINTS { self.seek_hint(task.expected(), began, budget) } else { None };
         let mut cross_check_at =
             self.cross_check_delay(task.deadline().saturating_sub(began)).map(|delay| began + delay);
         loop {
@@ -371,6 +397,7 @@ impl<D: Platform> LightClientOn<D> {
                 (task.step(client, now, event), now)
             };
             let (call, until) = match self.at_home(deadline, step).await? {
+                (Step::Done(Err(Error::Timeout(_))), _) if is_unchecked => return Err(cross_check::LATE),
                 (Step::Done(result), then) => return Ok((result?, then)),
                 (Step::Wait { call, until }, _) => (call, until),
             };
@@ -381,11 +408,11 @@ impl<D: Platform> LightClientOn<D> {
                 }
                 calls.push(Box::pin(async move {
                     if Q::IS_CACHEABLE && is_for_cache {
-                        return Box::pin(self.call_cache(call)).await;
+                        return Box::pin(self.call_cache(call, budget)).await;
                     }
                     let (server, has_slept) = (call.server, self.has_slept());
                     let asked = has_slept.then(|| self.ask_for_attestation(&mut call));
-                    let result = self.call_place(call, heard, buffers).await;
+                    let result = self.call_place(call, heard, buffers, budget, Purpose::Answer).await;
                     if has_slept && let Ok(reply) = &result {
                         self.note_first_reply(reply, asked.flatten());
                     }
@@ -393,7 +420,7 @@ impl<D: Platform> LightClientOn<D> {
                 }));
             }
             if cross_check_at.take_if(|at| *at <= self.now().steady).is_some() {
-                cross_check = self.begin_cross_check(deadline.saturating_sub(began), is_awaited);
+                cross_check = self.begin_cross_check(budget, is_awaited);
             }
             let sleep = pin!(self.platform.sleep_until(cross_check_at.map_or(until, |at| at.min(until))));
             let mut next = select(first_to_finish(&mut calls), sleep);
@@ -414,22 +441,29 @@ impl<D: Platform> LightClientOn<D> {
             })
             .await;
             if matches!(event, Event::Returned { result: Ok(_), .. } | Event::FromCache(Ok(_)))
-                && !self.await_cross_check(cross_check.take(), is_awaited, began, deadline, &called.servers).await
+                && !self.await_cross_check(cross_check.take(), is_awaited, budget, &called.servers).await
             {
-                event = Event::Wake;
+                (event, is_unchecked) = (Event::Wake, true);
             }
         }
     }
 
     /// Makes a call at the address that its place is using. If the validator may have moved from there, a call that gets no
     /// connection goes on to the new address at once. Otherwise a row of closed ports would look like an overload.
-    async fn call_place(&self, mut call: Call, heard: &AtomicUsize, buffers: &Buffers) -> Result<Delivery, Fault> {
+    async fn call_place(
+        &self,
+        mut call: Call,
+        heard: &AtomicUsize,
+        buffers: &Buffers,
+        budget: &Budget,
+        purpose: Purpose,
+    ) -> Result<Delivery, Fault> {
         let (place, moved_at) = (call.server, call.moved_at.clone());
         loop {
             let (url, number, goes_on) = self.client().dial(place);
             let spare = goes_on.then(|| call.clone());
             let call_here = Call { url, joins_split_reply: call.nonce.is_some(), ..call };
-            let result = self.call(call_here, heard, buffers).await.and_then(Delivery::joined);
+            let result = self.call(call_here, heard, buffers, budget, purpose).await.and_then(Delivery::joined);
             match &result {
                 Ok(_) => self.client().note_reply(Height(moved_at.load(Ordering::Relaxed))),
                 Err(fault) => self.client().note_failed_call(place, number, fault),
@@ -442,12 +476,19 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     /// Makes a call, and ends it early if it is a probe, or its reply is too slow or must make room for others.
-    async fn call(&self, call: Call, heard: &AtomicUsize, buffers: &Buffers) -> Result<Delivery, Fault> {
+    async fn call(
+        &self,
+        call: Call,
+        heard: &AtomicUsize,
+        buffers: &Buffers,
+        budget: &Budget,
+        purpose: Purpose,
+    ) -> Result<Delivery, Fault> {
         let (buffer, arrived) = (buffers.open(call.server), AtomicUsize::new(0));
         let mut cut_off = pin!(call.until.map(|until| self.platform.sleep_until(until)));
         let (is_probe, arrival_max, promised) = (call.until.is_some(), call.arrival_max, call.promised.clone());
         let mut progress = None;
-        let mut reply = pin!(self.platform.call(call, &arrived));
+        let mut reply = pin!(self.platform.call(call, &arrived, budget, purpose));
         poll_fn(|context| {
             if buffer.is_evicted() {
                 return Poll::Ready(Err(Fault::OverShare));

@@ -11,6 +11,7 @@ use js_sys::{Array, Promise};
 use std::{
     pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
 };
 use troth_client::LastKnown;
 use wasm_bindgen::prelude::*;
@@ -18,17 +19,20 @@ use wasm_bindgen::prelude::*;
 #[wasm_bindgen]
 impl Core {
     /// Gives the `LastKnownStep` of js/troth/src/engine.ts. It waits while the chain seems to run, until `current` has settled.
+    /// The query has `waited_ms` of its timeout already.
     #[wasm_bindgen(js_name = lastKnown)]
     pub async fn last_known(
         &self,
         sql: &str,
         parameters: Vec<JsValue>,
+        waited_ms: u32,
         current: Promise,
         cancelled: Promise,
     ) -> Result<JsValue, Thrown> {
         let (parameters, has_failed) = (values::parameters(sql, parameters)?, &AtomicBool::new(false));
         let answer = async {
-            let search = pin!(self.light_client.last_known_once_halted(has_failed));
+            let in_time = self.light_client.for_write_after(Duration::from_millis(waited_ms.into()));
+            let search = pin!(in_time.last_known_once_halted(has_failed));
             let state = match select(search, Settled::new(current)).await {
                 Either::Left((state, _)) => state,
                 Either::Right((_, search)) => {

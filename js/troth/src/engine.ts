@@ -139,7 +139,8 @@ export class LocalEngine {
 
   /** The same for a query that takes the last known state. It decides as `or_last_known` does in the core's Rust. */
   async startOrLastKnown(handle: number, statement: Statement, cancelled: Promise<void>) {
-    if (statement.lastKnown === "always") return this.#lastKnown(statement, Promise.resolve(), cancelled);
+    const began = performance.now();
+    if (statement.lastKnown === "always") return this.#lastKnown(statement, began, Promise.resolve(), cancelled);
     let [drop, isOver, hasFailed] = [() => {}, false, false];
     const dropped = Promise.race([cancelled, new Promise<void>((resolve) => (drop = resolve))]);
     const signs = this.#core.signsOfHalt();
@@ -151,7 +152,7 @@ export class LocalEngine {
       await Promise.race([over, pause.next()]).finally(pause.cancel);
     }
     if (isOver && !(hasFailed && seemsHalted())) return current;
-    const old = this.#lastKnown(statement, over, dropped);
+    const old = this.#lastKnown(statement, began, over, dropped);
     const unlessTimeout = (error: unknown) => isTimeout(error) || Promise.reject(error);
     try {
       const first = await Promise.race([current.catch(unlessTimeout), old.catch(unlessTimeout)]);
@@ -164,9 +165,9 @@ export class LocalEngine {
     }
   }
 
-  async #lastKnown({ text, parameters }: Statement, over: Promise<unknown>, cancelled: Promise<void>) {
+  async #lastKnown({ text, parameters }: Statement, began: number, over: Promise<unknown>, cancelled: Promise<void>) {
     await this.#loadRest(cancelled);
-    const step: LastKnownStep = await this.#core.lastKnown(text, parameters, over, cancelled);
+    const step: LastKnownStep = await this.#core.lastKnown(text, parameters, performance.now() - began, over, cancelled);
     checkDistinct(step.columns);
     return step;
   }

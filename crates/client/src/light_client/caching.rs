@@ -1,17 +1,20 @@
 //! Makes the two calls that put a question to a cache.
 
-use crate::{Call, Delivery, Event, LightClientOn, Platform};
+use crate::{
+    Call, Delivery, Event, LightClientOn, Platform,
+    budget::{Budget, Purpose},
+};
 use futures_util::future::try_join;
 use std::sync::atomic::AtomicUsize;
 
 impl<D: Platform> LightClientOn<D> {
     /// Makes a GET and the call beside it at once. If either fails, the other is dropped.
-    pub(super) async fn call_cache(&self, mut shared: Call) -> Event {
+    pub(super) async fn call_cache(&self, mut shared: Call, budget: &Budget) -> Event {
         let mut beside = shared.beside.take();
         let has_slept = self.has_slept();
         let asked = beside.as_mut().filter(|_| has_slept).and_then(|call| self.ask_for_attestation(call));
         let call = async |call: Option<Call>| match call {
-            Some(call) => self.platform.call(call, &AtomicUsize::new(0)).await,
+            Some(call) => self.platform.call(call, &AtomicUsize::new(0), budget, Purpose::Cache).await,
             None => Ok(Delivery { body: Default::default(), wire_bytes: 0 }),
         };
         let replies = try_join(call(Some(shared)), call(beside.map(|call| *call))).await;

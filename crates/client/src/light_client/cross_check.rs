@@ -13,17 +13,19 @@
 //! addresses begins only when all have been called.
 //!
 //! An address answers only with the hash of the last header that it could prove. The first reply usually brings that proof, and
-//! otherwise the client fetches it. No liar can shorten the time that an honest address has for either step. A request that
-//! has too little time for two steps asks every address for the proofs themselves.
+//! otherwise the client fetches it. No liar can shorten the time that an honest address has for either step. A call that
+//! fails is repeated within that time, and a request that has less ends in a timeout. One that has too little time for two steps
+//! asks every address for the proofs themselves.
 
 use super::first_to_finish;
 use crate::{
-    Call, Client, Delivery, Fault, LightClientOn, Now, Platform,
+    Call, Client, Delivery, Error, Fault, LightClientOn, Now, Platform,
+    budget::{Budget, Purpose},
+    request::{TURN, patience_now},
     trust::{accept::DETOUR, cross_checks::Claim},
 };
-use futures_util::future::{Either, select};
 use std::{
-    future::poll_fn,
+    future::{pending, poll_fn},
     pin::{Pin, pin},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     task::Poll,
@@ -31,11 +33,15 @@ use std::{
 };
 use troth_model::{Reply, Timestamp};
 
-/// A client cross-checks if its newest header, or a time reading, is further than this behind its wall clock.
+/// A client cross-checks if its last answer, or a time reading, is further than this behind its wall clock.
 const BEHIND_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long silent addresses are awaited by a client that is new or has slept, and by one that was told a time long past.
 const WAIT_AFTER_SLEEP: Duration = Duration::from_secs(2);
 const WAIT_WHEN_BEHIND: Duration = Duration::from_secs(5);
+/// The time from a call that fails to the next. It doubles, so an address is called four times within 2 s.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// The usual wait, and a little for what comes before and after.
+const TIME_NEEDED: Duration = Duration::from_millis(2500);
 /// A request that has this long gives every server its turn, and can still cross-check after the last one's reply.
 const AMPLE_TIME: Duration = Duration::from_secs(16);
 /// Scouts are called first only if the request has this long left.
@@ -46,6 +52,10 @@ const FIRST_SCOUTS: usize = 2;
 const CROSS_CHECK_PAUSE: Duration = Duration::from_secs(60 * 60);
 /// How often a request looks whether another's cross-check is over.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+pub(super) const LATE: Error = Error::Late(
+    "a client that is new or has slept must give every address 2 s to report new validators; raise the timeout",
+);
 
 /// A cross-check that runs beside a request, and when its wait for silent addresses ends. It gives whether any has answered.
 pub(super) type CrossCheck<F> = (Pin<Box<F>>, Duration);
@@ -70,69 +80,71 @@ impl<D: Platform> LightClientOn<D> {
     /// With ample time it awaits a reply, since in an overload every request is overdue.
     pub(super) fn cross_check_delay(&self, time: Duration) -> Option<Duration> {
         let hopes = self.has_publishers() && self.has_slept();
-        if hopes { (time < AMPLE_TIME).then(|| time / 3) } else { Some(Duration::ZERO) }
+        if hopes {
+            (time < AMPLE_TIME).then(|| (time / 3).min(time.saturating_sub(TIME_NEEDED)))
+        } else {
+            Some(Duration::ZERO)
+        }
     }
 
-    /// Begins a cross-check if one is due, unless another request has just begun one. The request has so much `time` in all.
+    /// Begins a cross-check if one is due, unless another request has just begun one.
     pub(super) fn begin_cross_check(
         &self,
-        time: Duration,
+        budget: &Budget,
         is_awaited: &IsAwaited,
     ) -> Option<CrossCheck<impl Future<Output = bool>>> {
         let claim = self.has_slept().then(|| self.client().cross_checks.claim())??;
-        let calls = Box::pin(self.cross_check(Some(claim), WAIT_AFTER_SLEEP, time, is_awaited, Vec::new()));
-        Some((calls, self.now().steady + WAIT_AFTER_SLEEP.min(time / 2)))
+        let calls = Box::pin(self.cross_check(Some(claim), WAIT_AFTER_SLEEP, budget, is_awaited, Vec::new()));
+        Some((calls, self.now().steady + WAIT_AFTER_SLEEP))
     }
 
-    /// Returns whether a reply may be judged, or false at the `deadline`. A request passes its `own` cross-check, unless that
-    /// has ended, when it `began`, and the servers that it has `called`.
+    /// Returns whether a reply may be judged, or false at the deadline. A request passes its `own` cross-check, unless that
+    /// has ended, and the servers that it has `called`.
     pub(super) async fn await_cross_check(
         &self,
         own: Option<CrossCheck<impl Future<Output = bool>>>,
         is_awaited: &IsAwaited,
-        began: Duration,
-        deadline: Duration,
+        budget: &Budget,
         called: &[usize],
     ) -> bool {
         is_awaited.store(true, Relaxed);
-        if let Some((calls, until)) = own {
-            // One that nobody answered before this reply came was made offline, and counts for nothing.
-            let was_in_time = self.now().steady < until;
-            if calls.await || was_in_time {
-                self.note_cross_checked();
-            }
-        }
-        // The other request may be dropped, or never polled again.
-        let now = self.now().steady;
-        let patience_ends = now + WAIT_WHEN_BEHIND.min(deadline.saturating_sub(now) / 2);
-        while self.has_slept() {
-            let claim = self.client().cross_checks.claim();
-            let now = self.now().steady;
-            if claim.is_some() || now >= patience_ends {
-                // With publishers this is the first cross-check, and a liar that holds its reply back must not shorten it.
-                let time = deadline.saturating_sub(if self.has_publishers() { began } else { now });
-                let may_scout = self.has_publishers() && deadline.saturating_sub(now) >= SCOUTING_TIME_MIN;
-                let scouts = if may_scout { self.pick_scouts(called, now) } else { Vec::new() };
-                let calls = Box::pin(self.cross_check(claim, WAIT_AFTER_SLEEP, time, is_awaited, scouts));
-                if let Either::Right(_) = select(calls, pin!(self.platform.sleep_until(deadline))).await {
-                    return false;
+        let checks = async {
+            if let Some((calls, until)) = own {
+                // One that nobody answered before this reply came was made offline, and counts for nothing.
+                let was_in_time = self.now().steady < until;
+                if calls.await || was_in_time {
+                    self.note_cross_checked();
                 }
-                self.note_cross_checked();
-                break;
             }
-            self.platform.sleep_until(now + LOOK_EVERY).await;
-        }
-        true
+            // The other request may never be polled again.
+            let now = self.now().steady;
+            let patience_ends = now + (budget.deadline.saturating_sub(now) / 2).clamp(TIME_NEEDED, WAIT_WHEN_BEHIND);
+            while self.has_slept() {
+                let claim = self.client().cross_checks.claim();
+                let now = self.now().steady;
+                if claim.is_some() || now >= patience_ends {
+                    let may_scout = self.has_publishers() && budget.deadline.saturating_sub(now) >= SCOUTING_TIME_MIN;
+                    let scouts = if may_scout { self.pick_scouts(called, now) } else { Vec::new() };
+                    Box::pin(self.cross_check(claim, WAIT_AFTER_SLEEP, budget, is_awaited, scouts)).await;
+                    return self.note_cross_checked();
+                }
+                self.platform.sleep_until(now + LOOK_EVERY).await;
+            }
+        };
+        self.platform.within(budget, pin!(checks)).await
     }
 
-    /// For a client that [was told a time long past](Client::needs_cross_check).
-    pub(super) async fn cross_check_at_length(&self, deadline: Duration) {
+    /// For a client that [was told a time long past](Client::needs_cross_check). Returns false at the deadline.
+    pub(super) async fn cross_check_at_length(&self, budget: &Budget) -> bool {
         let claim = self.client().cross_checks.claim();
-        let time = deadline.saturating_sub(self.now().steady);
-        Box::pin(self.cross_check(claim, WAIT_WHEN_BEHIND, time, &IsAwaited::new(true), Vec::new())).await;
-        self.note_cross_checked();
-        let now = self.now();
-        self.client().cross_checks.lock().ended_at_length = Some(now.wall);
+        let wait = (budget.deadline.saturating_sub(self.now().steady) / 2).clamp(WAIT_AFTER_SLEEP, WAIT_WHEN_BEHIND);
+        let check = async {
+            Box::pin(self.cross_check(claim, wait, budget, &IsAwaited::new(true), Vec::new())).await;
+            self.note_cross_checked();
+            let now = self.now();
+            self.client().cross_checks.lock().ended_at_length = Some(now.wall);
+        };
+        self.platform.within(budget, pin!(check)).await
     }
 
     /// Takes in the proofs of epochs in the `reply` to a call, and then its attestation, which is of the epoch that they lead to.
@@ -163,19 +175,20 @@ impl<D: Platform> LightClientOn<D> {
         self.client().cross_checks.lock().ended = Some(now.wall);
     }
 
-    /// Returns whether any address has answered. Of a request's `time` it takes at most half, or a little more if it must
-    /// fetch proofs. On a slow link, its calls go on for as long as none has been answered and no reply waits. The time that
-    /// its `scouts` have to themselves comes on top of that.
+    /// Returns whether any address has answered. It takes up to `wait`, and more if it must fetch proofs, whatever the deadline.
+    /// On a slow link, its calls go on for as long as none has been answered and no reply waits. The time that its `scouts` have
+    /// to themselves comes on top of that.
     async fn cross_check(
         &self,
         mut claim: Option<Claim>,
         wait: Duration,
-        time: Duration,
+        budget: &Budget,
         is_awaited: &IsAwaited,
         scouts: Vec<usize>,
     ) -> bool {
         let epoch = self.client().last_checked_epoch();
         let target = format!("/v1/epochs?after={epoch}");
+        let time = budget.deadline.saturating_sub(budget.began);
         let is_brief = wait <= time / 4;
         let mut calls = Vec::new();
         let call_places = |places: &[usize], calls: &mut Vec<_>| {
@@ -183,7 +196,7 @@ impl<D: Platform> LightClientOn<D> {
                 for url in self.client().urls_of(place) {
                     let call = Call::new(place, target.clone(), Vec::new());
                     let call = Call { url: url.map(String::from), bytes_max: Reply::EPOCHS_BYTES_MAX, ..call };
-                    calls.push(Box::pin(self.ask_about_epochs(call, is_brief)));
+                    calls.push(Box::pin(self.ask_about_epochs(call, is_brief, wait, budget)));
                 }
             }
         };
@@ -209,7 +222,7 @@ impl<D: Platform> LightClientOn<D> {
         // The addresses that may have proofs, each with the hash that it has named.
         let mut leads = Vec::new();
         let mut is_answered = false;
-        let mut until = Some(began + wait.min(time / 2));
+        let mut until = Some(began + wait);
         while !calls.is_empty() || !scouted.is_empty() {
             let is_late = until.is_none();
             let ends = || is_late && (is_answered || is_awaited.load(Relaxed));
@@ -249,13 +262,13 @@ impl<D: Platform> LightClientOn<D> {
             self.next_answer(&mut calls, Some(began + time / 4), || is_awaited.load(Relaxed)).await;
         }
         let mut fetching = Vec::new();
-        for (count, wait) in [(1, wait / 4), (usize::MAX, wait)] {
+        for (count, turn) in [(1, wait / 4), (usize::MAX, wait)] {
             leads.retain(|&(_, hash)| is_open(hash));
             for (call, hash) in leads.drain(..count.min(leads.len())) {
                 fetching.push(hash);
-                calls.push(Box::pin(self.ask_about_epochs(call, false)));
+                calls.push(Box::pin(self.ask_about_epochs(call, false, wait, budget)));
             }
-            let until = Some(self.now().steady + wait);
+            let until = Some(self.now().steady + turn);
             while !calls.is_empty() && fetching.iter().any(|&hash| is_open(hash)) {
                 let Some((_, result, _)) = self.next_answer(&mut calls, until, || false).await else { break };
                 if let Ok(reply) = result {
@@ -263,6 +276,10 @@ impl<D: Platform> LightClientOn<D> {
                     _ = self.client().follow(&reply.body, epoch);
                 }
             }
+        }
+        // A call that had to wait for the budget has not had its time.
+        if budget.allowed_at(Purpose::CrossCheck) > began {
+            return pending().await;
         }
         if is_answered {
             self.note_cross_checked();
@@ -273,19 +290,28 @@ impl<D: Platform> LightClientOn<D> {
     fn scouts_are_late_at(&self) -> Duration {
         let (now, client) = (self.now().steady, self.client());
         let patience = client.selector.patience(None, client.limits.patience, now) + DETOUR;
-        now + patience.max(client.selector.shared_delay(now)).min(crate::request::TURN)
+        now + patience_now(patience, &client.selector, now).min(TURN)
     }
 
-    /// Makes `call` as it is, or asks only for the hash that its proofs would end with.
-    async fn ask_about_epochs(&self, call: Call, is_brief: bool) -> Answer {
-        let mut sent = call.clone();
-        let asked = is_brief.then(|| {
-            sent.target += "&brief";
-            self.ask_for_attestation(&mut sent)
-        });
-        let result = self.platform.call(sent, &AtomicUsize::new(0)).await;
-        let is_attested = self.client().is_attested(asked.flatten());
-        (call, result, is_attested)
+    /// Makes `call` as it is, or asks only for the hash that its proofs would end with. A full server closes calls, and one that
+    /// restarts refuses them, so it tries again for as long as `wait`.
+    async fn ask_about_epochs(&self, call: Call, is_brief: bool, wait: Duration, budget: &Budget) -> Answer {
+        let (began, mut again_after) = (self.now().steady, FIRST_PAUSE);
+        loop {
+            let mut sent = call.clone();
+            let asked = is_brief.then(|| {
+                sent.target += "&brief";
+                self.ask_for_attestation(&mut sent)
+            });
+            let result = self.platform.call(sent, &AtomicUsize::new(0), budget, Purpose::CrossCheck).await;
+            let again_at = self.now().steady.max(began + again_after);
+            if again_at >= began + wait || !result.as_ref().is_err_and(Fault::may_pass) {
+                let is_attested = self.client().is_attested(asked.flatten());
+                return (call, result, is_attested);
+            }
+            self.platform.sleep_until(again_at).await;
+            again_after += again_after + FIRST_PAUSE;
+        }
     }
 
     /// Returns the next of `calls` to end. It returns `None` at `until`, or once it is polled while `ends` holds.
@@ -310,19 +336,25 @@ impl<D: Platform> LightClientOn<D> {
     pub(super) fn has_slept(&self) -> bool {
         let (now, client) = (self.now(), self.client());
         let record = client.cross_checks.lock();
-        let newest = client.memory.newest.as_ref().filter(|_| !record.presumes_sleep);
-        let known = newest.map(|newest| newest.header().time).max(record.ended);
-        client.selector.servers() > 1
+        let heard_at = client.memory.newest.as_ref().filter(|_| !record.presumes_sleep).map(|_| client.memory.heard_at);
+        let is_recent = |at: Option<Timestamp>| at.is_some_and(|at| apart(at, now) <= BEHIND_MAX);
+        (client.selector.servers() > 1 || client.has_asked_cache)
             && !client.limits.undated
-            && known.is_none_or(|time| now.wall.since(time) > BEHIND_MAX)
+            && !is_recent(heard_at)
+            && !is_recent(record.ended)
             && client.vouched.is_none_or(|(from, time)| now.since(from) >= time)
     }
+}
+
+/// A record from the future shows only that the device's clock has been set back.
+fn apart(at: Timestamp, now: Now) -> Duration {
+    Duration::from_millis(at.0.abs_diff(now.wall.0))
 }
 
 impl Client {
     /// Whether a reading of `time` calls for the longer cross-check. A short one that came before it may have missed a slow address.
     pub(super) fn needs_cross_check(&self, time: Timestamp, now: Now) -> bool {
-        let is_recent = |at: Timestamp| now.wall.since(at).max(at.since(now.wall)) < CROSS_CHECK_PAUSE;
+        let is_recent = |at: Timestamp| apart(at, now) < CROSS_CHECK_PAUSE;
         now.wall.since(time) > BEHIND_MAX
             && !self.limits.undated
             && !self.cross_checks.lock().ended_at_length.is_some_and(is_recent)

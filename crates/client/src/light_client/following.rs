@@ -1,7 +1,9 @@
 //! What a client does beside its requests to keep up with the network's committee.
 
-use super::{Called, Dated};
-use crate::{Error, LightClientOn, Platform, Question, RequestTask, Warrant, request::buffers::Buffers};
+use super::{Called, Dated, cross_check};
+use crate::{
+    Error, LightClientOn, Platform, Question, RequestTask, Warrant, budget::Budget, request::buffers::Buffers,
+};
 use futures_util::future::select;
 use std::{future::poll_fn, pin::pin, sync::atomic::AtomicUsize, time::Duration};
 
@@ -14,6 +16,7 @@ impl<D: Platform> LightClientOn<D> {
     pub(super) async fn carry<Q: Question>(
         &self,
         mut task: RequestTask<Q>,
+        budget: &Budget,
         called: &mut Called<'_, D>,
         heard: &AtomicUsize,
         buffers: &Buffers,
@@ -24,8 +27,8 @@ impl<D: Platform> LightClientOn<D> {
         let read_addresses = || may_read.then(|| Box::pin(self.read_addresses(deadline)));
         let answer = async {
             loop {
-                let (accepted, then) = self.exchange(&mut task, called, heard, buffers).await?;
-                if self.is_confirmed(&accepted.warrant, deadline).await? {
+                let (accepted, then) = self.exchange(&mut task, budget, called, heard, buffers).await?;
+                if self.is_confirmed(&accepted.warrant, budget).await? {
                     return Ok::<_, Error>((accepted, then));
                 }
                 task.begin_again(&self.client(), self.now());
@@ -54,20 +57,22 @@ impl<D: Platform> LightClientOn<D> {
         let timeout = deadline.saturating_sub(now.steady);
         let mut task = RequestTask::within(timeout, query, &self.client(), now);
         let (called, heard) = (&mut Called { light_client: self, servers: Vec::new() }, &AtomicUsize::new(0));
-        let (found, _) = self.exchange(&mut task, called, heard, &Buffers::default()).await.ok()?;
+        let budget = &self.budget_until(deadline);
+        let (found, _) = self.exchange(&mut task, budget, called, heard, &Buffers::default()).await.ok()?;
         self.at_home(deadline, |client| client.learn_addresses(&found.value, epoch)).await.ok()
     }
 
     /// With f + 1 retired keys, a liar can show an old header with a time reading to match. Only the wall clock would tell.
-    async fn is_confirmed(&self, Warrant { header, age, .. }: &Warrant, deadline: Duration) -> Result<bool, Error> {
+    async fn is_confirmed(&self, Warrant { header, age, .. }: &Warrant, budget: &Budget) -> Result<bool, Error> {
         if !self.client().needs_cross_check(header.header().time.after(*age), self.now()) {
             return Ok(true);
         }
-        self.cross_check_at_length(deadline).await;
-        self.at_home(deadline, |_| ()).await?;
+        let is_complete = self.cross_check_at_length(budget).await;
+        self.at_home(budget.deadline, |_| ()).await?;
         let client = self.client();
         match client.memory.fork() {
             Some(fork) => Err(Error::Fork(fork.clone())),
+            None if !is_complete => Err(cross_check::LATE),
             None => Ok(client.signature_cache.trust().is_current(header.header())),
         }
     }

@@ -19,7 +19,10 @@
 
 mod survey;
 
-use super::{LightClientOn, cross_check::CrossCheck};
+use super::{
+    LightClientOn,
+    cross_check::{self, CrossCheck},
+};
 use crate::{
     Error, Failure, Failures, Fault, Invalid, Page, PagedQuery, Platform, Progress, RequestTask, Unsent, Warrant,
     request::{Route, Turn},
@@ -28,7 +31,7 @@ use futures_util::future::{Either, join, select};
 use std::{
     future::Pending,
     pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 use survey::Survey;
@@ -45,6 +48,8 @@ const HALT_MIN: Duration = Duration::from_secs(3);
 const SURVEY_PAUSE: Duration = Duration::from_secs(30);
 /// A liar may show a certificate and keep the state back. The next lower state is asked for after this long.
 const HIGHER_STATE_WAIT: Duration = Duration::from_secs(2);
+/// A current answer is not awaited into the last such part of the timeout, which the last known one needs.
+const LAST_PART: u32 = 4;
 const NO_CROSS_CHECK: Option<CrossCheck<Pending<bool>>> = None;
 
 /// Reads from the highest state that was found, or from a later one.
@@ -52,6 +57,8 @@ const NO_CROSS_CHECK: Option<CrossCheck<Pending<bool>>> = None;
 pub struct LastKnownState<D> {
     light_client: LightClientOn<D>,
     header: CertifiedHeader,
+    /// How much of the timeout its search took. Its first query has only the rest.
+    waited_ms: AtomicU64,
 }
 
 /// A query of a [`LastKnownState`] in progress.
@@ -96,24 +103,28 @@ impl<D: Platform> LightClientOn<D> {
         // All the requests of the search share one timeout.
         let light_client = Self { reads_last_known: true, ..self.for_one_write() };
         let header = light_client.find_highest_header().await?;
-        Ok(LastKnownState { light_client: Self { write_began: None, ..light_client }, header })
+        let waited = light_client.write_began.map_or(Duration::ZERO, |began| self.now().steady.saturating_sub(began));
+        let waited_ms = AtomicU64::new(waited.as_millis() as u64 + 1);
+        Ok(LastKnownState { light_client: Self { write_began: None, ..light_client }, header, waited_ms })
     }
 
     /// Awaits `current`, which asks this client for an answer, unless the chain seems to have halted.
     ///
     /// A slow link or a crowd is no reason to call every server. So it looks for the last known state only once there has been a
-    /// [sign of a halt](Self::signs_of_halt). A strict client never does.
+    /// [sign of a halt](Self::signs_of_halt). A strict client never does. The search, and the first query of the state that it
+    /// finds, end within the timeout that begins now.
     pub async fn or_last_known<T>(
         &self,
         current: impl Future<Output = Result<T, Error>>,
     ) -> Result<Newest<T, LastKnownState<D>>, Error> {
         let (began, signs, has_failed) = (self.now().steady, self.signs_of_halt(), &AtomicBool::new(false));
+        let in_time = self.for_one_write();
         let search = pin!(async {
             while !has_failed.load(Relaxed) && (self.now().steady < began + HEAD_START || self.signs_of_halt() == signs)
             {
                 self.platform.sleep_until(self.now().steady + LOOK_EVERY).await;
             }
-            self.last_known_once_halted(has_failed).await
+            in_time.last_known_once_halted(has_failed).await
         });
         let (ended, found) = match select(pin!(current), search).await {
             Either::Left((Err(error), search)) if error.suggests_halt() && self.signs_of_halt() != signs => {
@@ -152,17 +163,20 @@ impl<D: Platform> LightClientOn<D> {
     /// The same as [`Self::last_known`], but it waits while the chain seems to run, unless the query for a current answer
     /// `has_failed`. The device's clock decides only how long it waits.
     pub async fn last_known_once_halted(&self, has_failed: &AtomicBool) -> Result<LastKnownState<D>, Unsent> {
-        let mut state = self.last_known().await?;
+        let (in_time, last_part) = (self.for_one_write(), self.client().limits.timeout / LAST_PART);
+        let is_over = || has_failed.load(Relaxed) || in_time.limits().timeout <= last_part;
+        let mut state = in_time.last_known().await?;
         loop {
             let (now, Header { height, time, .. }) = (self.now(), state.header.header().clone());
             let halted_at = now.steady + HALT_MIN.saturating_sub(now.wall.since(time));
-            while !has_failed.load(Relaxed) && self.now().steady < halted_at {
+            while !is_over() && self.now().steady < halted_at {
                 self.platform.sleep_until(self.now().steady + LOOK_EVERY).await;
             }
-            if halted_at == now.steady || has_failed.load(Relaxed) {
+            if halted_at == now.steady || is_over() {
+                *state.waited_ms.get_mut() += (self.now().steady - now.steady).as_millis() as u64;
                 return Ok(state);
             }
-            state = self.last_known().await?;
+            state = in_time.last_known().await?;
             if state.header.header().height == height {
                 return Ok(state);
             }
@@ -184,15 +198,18 @@ impl<D: Platform> LightClientOn<D> {
         }
         // The survey must not take a rival of a proof that only the home holds so far.
         self.recall().await?;
-        let (mut survey, deadline) = (Survey::begin(self), now.saturating_add(self.limits().timeout));
+        let budget = &self.budget();
+        let mut survey = Survey::begin(self, budget);
         survey.await_first().await;
         // The servers may have been starting. Whichever answers first then need not have the highest state.
         if survey.is_empty() {
             self.header_from(&[], Height(0), Duration::MAX).await?;
-            survey = Survey::begin(self);
+            survey = Survey::begin(self, budget);
         }
         // Both cross-checks come first, since a request that has little time would cut them short.
-        join(self.await_cross_check(NO_CROSS_CHECK, &AtomicBool::new(true), now, deadline, &[]), survey.finish()).await;
+        if !join(self.await_cross_check(NO_CROSS_CHECK, &AtomicBool::new(true), budget, &[]), survey.finish()).await.0 {
+            return Err(cross_check::LATE);
+        }
         let header = loop {
             if let nameless @ Some(_) = survey.nameless_server() {
                 self.client().surveyed = Some((now, nameless));
@@ -202,7 +219,9 @@ impl<D: Platform> LightClientOn<D> {
                 break self.header_from(&[], Height(0), Duration::MAX).await?;
             };
             if self.client().needs_cross_check(time, self.now()) {
-                self.cross_check_at_length(deadline).await;
+                if !self.cross_check_at_length(budget).await {
+                    return Err(cross_check::LATE);
+                }
                 continue;
             }
             let servers = survey.servers_from(height);
@@ -275,6 +294,7 @@ impl<D: Platform> LastKnownState<D> {
     /// Refuses all but a `SELECT` or an `EXPLAIN`.
     pub fn query(&self, command: Command) -> Result<LastKnownQuery<D>, Invalid> {
         let reading = PagedQuery::of_query(command, &self.light_client.catalogue())?;
+        let reading = reading.after_waiting(Duration::from_millis(self.waited_ms.swap(0, Relaxed)));
         let light_client = LightClientOn { write_began: None, ..self.light_client.for_one_write() };
         Ok(LastKnownQuery { light_client, reading: reading.cached(Some(false)) })
     }

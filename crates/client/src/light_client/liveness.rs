@@ -4,7 +4,11 @@
 //! within a round trip, and opens the connection that the write needs anyway. Its result decides only who is asked first.
 
 use super::first_to_finish;
-use crate::{Call, Fault, LightClientOn, Platform, request::buffers::Buffers};
+use crate::{
+    Call, Fault, LightClientOn, Platform,
+    budget::{Budget, Purpose},
+    request::buffers::Buffers,
+};
 use futures_util::future::{Either, select};
 use std::{pin::pin, sync::atomic::AtomicUsize, time::Duration};
 
@@ -18,19 +22,19 @@ const SHARE_OF_TIME: u32 = 16;
 
 impl<D: Platform> LightClientOn<D> {
     /// Checks the server that would be asked first. If that is late, it checks f more at once, and the first to reply wins.
-    pub(super) async fn find_live_server(&self) {
+    pub(super) async fn find_live_server(&self, budget: &Budget) {
         let limits = self.limits();
         let began = self.now().steady;
         let search = SEARCH_MAX.min(limits.timeout.min(limits.life()) / SHARE_OF_TIME);
         let (patience, checks_max) = {
             let selector = &self.client().selector;
             let patience = selector.patience(selector.favourite(), limits.patience, began);
-            let patience = patience.max(selector.shared_delay(began));
             // A program that has named its server must be told if that fails.
             let has_no_choice = selector.servers() == 1 || selector.is_favourite_preferred();
             let is_needless = has_no_choice || selector.has_favourite_answered_within(UP_FOR, began);
             // On a slow link the search would end before any reply came.
-            if is_needless || !limits.hedging || selector.is_overloaded(began) || search < 2 * patience {
+            let is_crowded = selector.is_overloaded(began) || selector.is_under_load(began);
+            if is_needless || !limits.hedging || is_crowded || search < 2 * patience {
                 return;
             }
             (patience, selector.faults.max(1) + 1)
@@ -46,7 +50,9 @@ impl<D: Platform> LightClientOn<D> {
                 let Some(server) = self.client().selector.pick(now, &place) else { break };
                 asked.push(server);
                 let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(server, PATH.into(), Vec::new()) };
-                checks.push(Box::pin(async move { (server, self.call_place(call, heard, buffers).await) }));
+                checks.push(Box::pin(async move {
+                    (server, self.call_place(call, heard, buffers, budget, Purpose::Survey).await)
+                }));
             }
             if checks.is_empty() || now >= began + search {
                 break None;

@@ -2,7 +2,7 @@
 
 use crate::{
     Client, Error, Invalid, LightClientOn, Outcome, PagedQuery, Platform, TooLarge, TransactionBody,
-    TransactionBuilder, Unsent,
+    TransactionBuilder, Unsent, budget::Budget,
 };
 use std::time::Duration;
 use troth_model::{
@@ -135,17 +135,18 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     async fn send_in_time(&self, transaction: &SignedTransaction) -> Outcome {
-        self.find_live_server().await;
-        let mut outcome = self.deliver(transaction).await;
+        let budget = &self.budget();
+        self.find_live_server(budget).await;
+        let mut outcome = self.deliver(transaction, budget).await;
         if let Outcome::Included { receipt, .. } = &mut outcome {
             receipt.ending.restore_text(transaction);
         }
         outcome
     }
 
-    async fn deliver(&self, transaction: &SignedTransaction) -> Outcome {
+    async fn deliver(&self, transaction: &SignedTransaction, budget: &Budget) -> Outcome {
         let quorum = self.client().signature_cache.trust().committee().quorum();
-        let refusals = match self.run(self.task(transaction.clone()).until_refused_by(quorum)).await {
+        let refusals = match self.run_on(budget, self.task(transaction.clone()).until_refused_by(quorum)).await {
             Err(refusals @ Error::Refused(_)) => refusals,
             ended => return ended.into(),
         };
@@ -156,7 +157,7 @@ impl<D: Platform> LightClientOn<D> {
         }
         // A revocation is taken even then, so the others are still asked.
         let over_quota = self.prove_over_quota(transaction.signer()).await;
-        let mut ended = self.run(self.task(transaction.clone())).await.map_err(|error| match error {
+        let mut ended = self.run_on(budget, self.task(transaction.clone())).await.map_err(|error| match error {
             Error::Refused(_) | Error::Timeout(_) => over_quota.unwrap_or(error),
             other => other,
         });

@@ -133,6 +133,7 @@ impl<Q: Question> RequestTask<Q> {
         let pause = client.selector.jitter(RETURN_PAUSE_MIN.max(now.steady - self.began));
         self.detour.return_at = Some(now.steady + pause);
         self.detour.tries_left = self.detour.tries_left.saturating_sub(1);
+        client.has_asked_cache = true;
         self.detour.called = Some(Called { cache, terms, late_at });
 
         let url = client.signature_cache.caches[cache].url.trim_end_matches('/');

@@ -151,8 +151,10 @@ fn no_damage_to_a_stored_catalogue_goes_unnoticed() {
         assert!(TrustedState::decode(&damaged, &signature_cache).is_err(), "byte {place}");
     }
 
-    // Version 2 had no hash at its end.
-    let old = TrustedState::decode(&[&[2], &bytes[1..bytes.len() - 32]].concat(), &signature_cache).unwrap();
+    // Version 3 did not end with a time, and version 2 had no hash before that.
+    let old = TrustedState::decode(&[&[3], &bytes[1..bytes.len() - 16]].concat(), &signature_cache).unwrap();
+    assert_eq!(old, *client.memory());
+    let old = TrustedState::decode(&[&[2], &bytes[1..bytes.len() - 48]].concat(), &signature_cache).unwrap();
     assert_eq!((old.floor(), old.catalogue().hash()), (Height(5), signature_cache.catalogue().hash()));
     client.recall(old);
     assert_eq!(client.memory().catalogue().hash(), wider_catalogue().hash());

@@ -173,19 +173,9 @@ fn an_overload_is_no_worse_for_hedging_and_ends_soon_after_its_cause() {
 }
 
 #[test]
-fn an_overload_ends_within_20_seconds_of_its_cause_if_retries_come_last() {
-    assert_overload_ends_in_time(Shedding::IgnoreRetries);
-}
-
-/// A browser cannot mark its retries, but it follows the rota.
-#[test]
 fn an_overload_of_browsers_ends_within_20_seconds_of_its_cause() {
-    assert_overload_ends_in_time(Shedding::Refuse);
-}
-
-fn assert_overload_ends_in_time(shedding: Shedding) {
     let load = |second| if (10..40).contains(&second) { 1.5 } else { usual_load(second) };
-    let records = Scenario { seconds: 75, load: &load, shedding, ..usual() }.run();
+    let records = Scenario { seconds: 75, load: &load, ..usual() }.run();
     let recovery = recovery_seconds(&records, 40);
     let failed = due_in(&records, 42..75).filter(|record| record.answer.is_none()).count();
     println!("goodput {:.2}; normal after {recovery} s", goodput(&records, 20..40));

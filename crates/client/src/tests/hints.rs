@@ -114,8 +114,8 @@ fn a_hint_that_names_the_awaited_server_brings_one_more_call_at_once_whatever_th
     let stage = Stage::new();
     for (named, calls) in [(0, 1), (1, 0)] {
         let mut client = stage.awake_client();
-        (0..9).for_each(|_| client.selector.budget.spend(Duration::ZERO));
-        client.selector.budget.is_slow_to_connect.store(true, Relaxed);
+        (0..9).for_each(|_| client.selector.hedges.spend(Duration::ZERO));
+        client.selector.hedges.is_slow_to_connect.store(true, Relaxed);
         let mut task = RequestTask::new(short_query(), &client, now(Duration::ZERO));
         let call_at = |task: &mut RequestTask<_>, client: &mut Client, at| match task.step(client, now(at), Event::Wake)
         {

@@ -1,104 +1,20 @@
 //! Which state a client takes as the last known, and when it looks for one.
 
 use super::{
+    device::*,
     restarts::{encoded, end},
     stage::*,
 };
-use crate::{
-    Call, Client, Delivery, Error, Fault, Invalid, LastKnownState, LightClientOn, Limits, Newest, Now, Platform,
-    SharedClient, Unsent,
-};
-use futures_util::FutureExt;
-use std::{
-    cell::{Cell, RefCell},
-    future::poll_fn,
-    pin::pin,
-    sync::atomic::AtomicUsize,
-    task::Poll,
-    time::Duration,
-};
+use crate::{Call, Error, Fault, Invalid, LastKnownState, LightClientOn, Limits, Newest, Platform, Unsent};
+use std::{cell::Cell, time::Duration};
 use troth_model::{Catalogue, EpochProof, Header, Height, Reply, Request, Rules, Timestamp, system};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// How long the chain has stood still when a test begins.
-const HALT: Duration = Duration::from_secs(3600);
 /// The height at which a network leaves rules 3.
 const VOTE: u64 = 3;
 
-type Servers = Box<dyn Fn(&Stage, &Call) -> Response>;
-
-/// Its clocks jump to the earliest time that anything waits for.
-struct Device {
-    stage: Stage,
-    servers: RefCell<Servers>,
-    steady: Cell<Duration>,
-    wake_at: Cell<Duration>,
-    targets: RefCell<Vec<String>>,
-}
-
-impl Platform for Device {
-    fn now(&self) -> Now {
-        Now { steady: self.steady.get(), ..now(HALT + self.steady.get()) }
-    }
-
-    fn random(&self) -> [u8; 32] {
-        secret(self.targets.borrow().len() as u64)
-    }
-
-    async fn sleep_until(&self, until: Duration) {
-        poll_fn(|_| {
-            if self.steady.get() >= until {
-                return Poll::Ready(());
-            }
-            self.wake_at.set(self.wake_at.get().min(until));
-            Poll::Pending
-        })
-        .await;
-    }
-
-    async fn call(&self, call: Call, _: &AtomicUsize) -> Result<Delivery, Fault> {
-        self.targets.borrow_mut().push(call.target.clone());
-        let (delay, reply) = self.servers.borrow()(&self.stage, &call);
-        self.sleep_until(self.steady.get() + delay).await;
-        reply.map(|body| Delivery { wire_bytes: 0, body: body.into() })
-    }
-
-    async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
-        Ok(act(&mut client.lock()))
-    }
-
-    fn keep_experience(&self, _: impl FnOnce() -> Vec<u8>) {}
-}
-
-fn phone(limits: Limits, servers: impl Fn(&Stage, &Call) -> Response + 'static) -> LightClientOn<Device> {
-    phone_on(Stage::new(), limits, servers)
-}
-
-fn phone_on(
-    stage: Stage,
-    limits: Limits,
-    servers: impl Fn(&Stage, &Call) -> Response + 'static,
-) -> LightClientOn<Device> {
-    let (steady, wake_at, targets) = Default::default();
-    let signature_cache = stage.signature_cache().into();
-    let device = Device { stage, servers: RefCell::new(Box::new(servers)), steady, wake_at, targets };
-    LightClientOn::on(device, signature_cache, SERVERS, limits)
-}
-
-fn finish<T>(phone: &LightClientOn<Device>, work: impl Future<Output = T>) -> T {
-    let (device, mut work) = (&phone.platform, pin!(work));
-    loop {
-        device.wake_at.set(Duration::MAX);
-        if let Some(done) = work.as_mut().now_or_never() {
-            return done;
-        }
-        assert!(device.wake_at.get() < HALT, "it waits for ever");
-        device.steady.set(device.wake_at.get());
-    }
-}
-
 /// A validator that has restarted in the halt, and whose newest header is that of `script`.
-fn waiting(stage: &Stage, call: &Call, script: Script) -> Response {
+pub fn waiting(stage: &Stage, call: &Call, script: Script) -> Response {
     if call.target.starts_with("/v1/epochs") {
         return soon(Vec::new());
     } else if !call.target.contains(Call::LAST_KNOWN) {
@@ -441,5 +357,22 @@ fn silent_and_waiting_servers_together_leave_the_last_known_state_within_3_s() {
         phone.prefer(site);
         assert_eq!(height_found(&phone), 5);
         assert!(phone.platform.steady.get() < 3 * SECOND, "LK3: it took {:?}", phone.platform.steady);
+    }
+}
+
+/// The sign of the halt comes late, the search succeeds, and the query of the state that it has found gets no answer.
+#[test]
+fn the_search_and_its_first_query_end_within_the_timeout_of_the_current_query() {
+    for sign_after in [1, 8, 14].map(Duration::from_secs) {
+        let phone = phone(Limits::default(), move |stage, call| match Request::decode(&call.body) {
+            Ok(_) if !call.target.contains(Call::LAST_KNOWN) => (sign_after, Err(Fault::refusal(503, "catching up"))),
+            Ok(request) if request.query != Header::query(Height(0)) => silent(),
+            _ => waiting(stage, call, Script::at(5)),
+        });
+        if let Ok(state) = fall_back(&phone) {
+            assert!(finish(&phone, state.parse("SELECT * FROM troth_keys", &[]).unwrap().next_page()).is_err());
+        }
+        let took = phone.platform.steady.get();
+        assert!(took <= Limits::default().timeout, "LK4: it took {took:?} after a sign at {sign_after:?}");
     }
 }

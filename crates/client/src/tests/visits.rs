@@ -1,7 +1,6 @@
 //! What a new browser's whole visit costs the servers when they lie, are slow or are overloaded. Time is simulated.
 
 use super::stage::*;
-use crate::request::slotted_retries::servers_for_refused;
 use crate::{Call, Client, Delivery, Error, Fault, LightClientOn, Limits, Now, Platform, SharedClient, SignatureCache};
 use std::{
     cell::{Cell, RefCell},
@@ -137,9 +136,9 @@ struct Cost {
     connections: f64,
     failures: u32,
     worst: Duration,
-    /// Of the queries that failed: how many left a server unasked, and how many late calls were off the rota.
+    /// Of the queries that failed: how many left a server unasked, and the most servers that one called in the first half of its time.
     incomplete: u32,
-    off_rota: usize,
+    early_max: usize,
 }
 
 fn cost(weather: Weather) -> Cost {
@@ -165,11 +164,8 @@ fn cost(weather: Weather) -> Cost {
             if has_failed {
                 cost.failures += 1;
                 cost.incomplete += u32::from(called.len() < SERVERS);
-                let is_off_rota = |&(server, at): &(usize, Timestamp)| {
-                    at.since(START) > began + limits.timeout / 2
-                        && servers_for_refused(SERVERS, at).all(|it| it != server)
-                };
-                cost.off_rota += called.into_iter().filter(is_off_rota).count();
+                let is_early = |at: &&Timestamp| at.since(START) < began + limits.timeout / 2;
+                cost.early_max = cost.early_max.max(called.values().filter(is_early).count());
             }
             cost.worst = cost.worst.max(browser.steady.get() - began);
             browser.steady.update(|now| now + 2000 * MS);
@@ -232,5 +228,5 @@ fn in_an_overload_a_visit_takes_one_connection_while_replies_come_within_a_long_
 fn a_query_that_nobody_answers_asks_every_server_but_makes_no_cross_check() {
     let cost = cost(Weather { slow_ms: 60_000, hint_ms: Some(Checked::OVERLOADED_MS), ..Weather::default() });
     assert!((12.0..=16.0).contains(&(cost.calls / f64::from(QUERIES))) && cost.incomplete == 0, "{cost:?}");
-    assert!(cost.off_rota < 3 * cost.failures as usize, "most of the nine late calls go by the rota: {cost:?}");
+    assert!(cost.early_max <= 5, "{cost:?}");
 }

@@ -7,7 +7,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
-use troth_model::{Catalogue, EpochProof, Hash, Header, Height, History, Malformed, Restart, wire};
+use troth_model::{Catalogue, EpochProof, Hash, Header, Height, History, Malformed, Restart, Timestamp, wire};
 use troth_verify::{CertifiedHeader, Fork, Rejection, TrustAnchor};
 
 /// Store this whenever it changes, and before handing over the answer that changed it. Otherwise a crash would let a
@@ -15,6 +15,9 @@ use troth_verify::{CertifiedHeader, Fork, Rejection, TrustAnchor};
 #[derive(Clone, Debug)]
 pub struct TrustedState {
     pub(crate) newest: Option<CertifiedHeader>,
+    /// When it accepted `newest` by the device's clock, or that header's date if that is earlier. The network's own time may run
+    /// far ahead, so a date alone cannot show how long the device has slept.
+    pub(crate) heard_at: Timestamp,
     pub(crate) catalogue: Arc<Catalogue>,
     pub(crate) fork: Option<Fork>,
     /// The newest epoch that it knows. Its [`SignatureCache`] holds the proofs.
@@ -25,7 +28,8 @@ pub struct TrustedState {
 }
 
 /// From version 2 on, the proofs of all ended epochs and an [`AddressBook`] with its checksum follow this. From version 3
-/// on, the catalogue's hash comes next. The turn is last.
+/// on, the catalogue's hash comes next, and from version 4 on, [`TrustedState::heard_at`] and its
+/// complement. The turn is last.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Stored {
     version: u8,
@@ -50,7 +54,7 @@ pub enum StateError {
 impl TrustedState {
     /// The version of a client's home, which is the first byte of this record. It covers the outbox too, and is independent
     /// of the wire's version.
-    pub const VERSION: u8 = 3;
+    pub const VERSION: u8 = 4;
     /// No version will be higher, so that a file which was overwritten with text is not taken for a newer one.
     const VERSION_MAX: u8 = 31;
     pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + EpochProof::ALL_BYTES_MAX + (256 << 10);
@@ -58,7 +62,15 @@ impl TrustedState {
     /// Of a client that has seen nothing.
     pub fn blank(signature_cache: &SignatureCache) -> Self {
         let (catalogue, epoch) = (signature_cache.catalogue().clone(), signature_cache.listed().epoch());
-        Self { newest: None, catalogue, fork: None, epoch, addresses: AddressBook::default(), turns: Turns::default() }
+        Self {
+            newest: None,
+            heard_at: Timestamp(0),
+            catalogue,
+            fork: None,
+            epoch,
+            addresses: AddressBook::default(),
+            turns: Turns::default(),
+        }
     }
 
     /// No answer from below this height is accepted.
@@ -101,6 +113,7 @@ impl TrustedState {
         });
         wire::put_bytes(&mut bytes, &EpochProof::encode_all(&signature_cache.trust().proofs()[..self.epoch as usize]));
         wire::put(&mut bytes, &(&self.addresses, self.addresses.checksum(), self.catalogue.hash()));
+        wire::put(&mut bytes, &(self.heard_at.0, !self.heard_at.0));
         bytes.extend(self.turns.turn.iter().flat_map(wire::encode));
         bytes
     }
@@ -134,6 +147,8 @@ impl TrustedState {
             }
         };
         let catalogue_hash: Option<Hash> = (stored.version >= 3).then(|| reader.get(what)).transpose()?;
+        let (heard_at, complement): (u64, u64) = if stored.version >= 4 { reader.get(what)? } else { (0, !0) };
+        let heard_at = (heard_at == !complement).then_some(Timestamp(heard_at)).ok_or(Malformed(what))?;
         let turn = (!reader.0.is_empty()).then(|| wire::decode::<Turn>(reader.0, Self::BYTES_MAX, what)).transpose()?;
 
         if is_left_behind(signature_cache.listed(), &proofs, stored.newest.as_ref().map(|(header, _)| header))? {
@@ -155,7 +170,7 @@ impl TrustedState {
             None => followed.and_then(|()| stored.newest.map(certify).transpose())?,
         };
         let epoch = trust.epoch().min(proofs.len() as u64);
-        let mut memory = Self { newest, epoch, addresses, ..Self::blank(signature_cache) };
+        let mut memory = Self { newest, heard_at, epoch, addresses, ..Self::blank(signature_cache) };
         memory.turns.turn = turn;
         // Nothing would show damage to the catalogue of an older version, so it is left out. The next reply brings it again.
         if let Some(hash) = catalogue_hash {

@@ -4,7 +4,11 @@
 //! epochs that the replies bring.
 
 use super::{super::first_to_finish, epoch_start};
-use crate::{Call, Delivery, Fault, LightClientOn, Platform, Question, request::buffers::Buffers};
+use crate::{
+    Call, Delivery, Fault, LightClientOn, Platform, Question,
+    budget::{Budget, Purpose},
+    request::buffers::Buffers,
+};
 use futures_util::future::{Either, select};
 use std::{
     pin::{Pin, pin},
@@ -41,7 +45,10 @@ pub(super) struct Survey<'a, D, F> {
 }
 
 impl<'a, D: Platform> Survey<'a, D, ()> {
-    pub fn begin(light_client: &'a LightClientOn<D>) -> Survey<'a, D, impl Future<Output = Returned> + use<'a, D>> {
+    pub fn begin(
+        light_client: &'a LightClientOn<D>,
+        budget: &'a Budget,
+    ) -> Survey<'a, D, impl Future<Output = Returned> + use<'a, D>> {
         let (began, timeout) = (light_client.now().steady, light_client.limits().timeout);
         let (body, epoch, servers, start, catalogue) = {
             let client = light_client.client();
@@ -55,7 +62,9 @@ impl<'a, D: Platform> Survey<'a, D, ()> {
         let call = |server| {
             let call = Call::new(server, [Query::PATH, "?", Call::LAST_KNOWN].concat(), body.clone());
             let buffers = buffers.clone();
-            Box::pin(async move { (server, light_client.call_place(call, &AtomicUsize::new(0), &buffers).await) })
+            Box::pin(async move {
+                (server, light_client.call_place(call, &AtomicUsize::new(0), &buffers, budget, Purpose::Survey).await)
+            })
         };
         let (calls, until) = ((0..servers).map(call).collect(), began + timeout / 4);
         Survey {

@@ -9,7 +9,7 @@ use crate::{Call, Client, Event, Fault, Limits, RequestTask, SignatureCache, Ste
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::Duration,
 };
 use troth_model::{Query, Request};
@@ -194,11 +194,8 @@ impl World<'_> {
                 }
             }
             Happening::Connect { call } => {
-                let Sent { query, call: Call { server, has_low_priority, .. }, .. } = self.calls[call];
-                if has_low_priority && self.servers[server].ignores_retry() {
-                    self.calls[call].call.is_slow_to_connect.store(true, Relaxed);
-                    self.fail(Call::CONNECT_TIME_MAX, call, Fault::Silent);
-                } else if self.asking[query].is_some() {
+                let Sent { query, call: Call { server, .. }, .. } = self.calls[call];
+                if self.asking[query].is_some() {
                     self.servers[server].connect(call, self.now);
                 }
             }

@@ -15,8 +15,6 @@ pub enum Shedding {
     /// One that gets no turn soon is reset before its handshake, as by a server that cannot pause its port. A request
     /// that gets none is refused.
     Refuse,
-    /// The same, but while it has a backlog, hedges and late retries are ignored. Only a native client can mark those.
-    IgnoreRetries,
     /// As behind a proxy: each is accepted, and one too many closes the oldest.
     Close,
 }
@@ -53,12 +51,6 @@ impl Server {
         Self { shedding, cost_per_second, credit: BURST_COST, requests: Vec::new(), handshakes: VecDeque::new() }
     }
 
-    pub fn ignores_retry(&mut self) -> bool {
-        let ignores = self.shedding == Shedding::IgnoreRetries && self.credit < BURST_COST / 2.0;
-        self.charge(if ignores { Self::RESET_COST } else { 0.0 });
-        ignores
-    }
-
     pub fn connect(&mut self, call: usize, now: Duration) {
         if self.shedding == Shedding::Close {
             self.charge(Self::ACCEPT_COST);
@@ -92,7 +84,7 @@ impl Server {
             }
         }
         let closed = match self.shedding {
-            Shedding::Refuse | Shedding::IgnoreRetries => {
+            Shedding::Refuse => {
                 let refused = Vec::from_iter(self.requests.extract_if(.., |(until, _)| *until < now));
                 let overdue = self.handshakes.partition_point(|(until, _)| *until < now);
                 self.charge(refused.len() as f64 * Self::REFUSAL_COST + overdue as f64 * Self::RESET_COST);

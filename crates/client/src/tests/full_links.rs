@@ -1,12 +1,8 @@
-//! Clients whose attempts to connect are ignored or refused call the same servers at the same time, and still reach every server.
+//! Clients whose attempts to connect are ignored or refused make few calls early, and still reach every server.
 
 use super::stage::*;
 use crate::{Call, Client, Fault, Limits, Now};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::atomic::Ordering::Relaxed,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
 use troth_model::SecretKey;
 
 /// What the native client sees of a full link.
@@ -20,40 +16,31 @@ fn answer(stage: &Stage, now: Now) -> Response {
 }
 
 #[test]
-fn the_retries_of_a_crowd_go_to_one_server_at_a_time() {
-    let (stage, mut called) = (Stage::new(), BTreeMap::<u64, BTreeSet<usize>>::new());
+fn a_query_on_a_full_link_calls_three_servers_in_half_of_its_time_and_then_all() {
+    let stage = Stage::new();
     for seed in 0..50 {
-        let start = Duration::from_millis(270 * seed);
-        let ran = run_from(start, &mut stage.client(SERVERS, seed), short_query(), |call, now| {
-            called
-                .entry(now.wall.0 / 1000)
-                .or_default()
-                .extend((now.steady > start + Call::CONNECT_TIME_MAX).then_some(call.server));
+        let mut called = Vec::new();
+        let ran = run(&mut stage.client(SERVERS, seed), short_query(), |call, now| {
+            called.push(now.steady);
             ignored(call)
         });
-        assert!(ran.asked.len() <= 21, "more than one call in a slot: {:?}", ran.asked);
+        assert!(called.len() <= SERVERS + 2 && called[3] >= Duration::from_secs(10), "{called:?}");
         assert_eq!(BTreeSet::from_iter(ran.asked).len(), SERVERS);
     }
-    assert!(called.values().all(|servers| servers.len() <= 1), "{called:?}");
 }
 
 /// A browser can tell no more of an overload than that its calls fail.
 #[test]
-fn the_late_retries_of_a_refused_crowd_leave_most_servers_alone_and_each_reaches_all() {
+fn a_refused_query_reaches_all_servers_and_never_makes_more_than_two_late_calls_in_a_second() {
     let stage = Stage::new();
-    for (servers, at_once) in [(4, 1), (SERVERS, 2)] {
-        let mut called = BTreeMap::<u64, BTreeSet<usize>>::new();
-        for seed in 0..50 {
-            let start = Duration::from_millis(270 * seed);
-            let ran = run_from(start, &mut stage.client(servers, seed), short_query(), |call, now| {
-                // A query's very last calls do not wait for their slots.
-                let is_late = (10..17).contains(&(now.steady - start).as_secs());
-                called.entry(now.wall.0 / 1000).or_default().extend(is_late.then_some(call.server));
-                failing(Fault::NotConnected("Failed to fetch".into()))
-            });
-            assert_eq!(BTreeSet::from_iter(&ran.asked[..servers]).len(), servers);
-        }
-        assert_eq!(called.values().map(BTreeSet::len).max(), Some(at_once), "{called:?}");
+    for (servers, seed) in [4, SERVERS].into_iter().flat_map(|servers| (0..50).map(move |seed| (servers, seed))) {
+        let mut late = Vec::new();
+        let ran = run(&mut stage.client(servers, seed), short_query(), |_, now| {
+            late.extend((now.steady.as_secs() >= 10).then_some(now.steady));
+            failing(Fault::NotConnected("Failed to fetch".into()))
+        });
+        assert_eq!(BTreeSet::from_iter(&ran.asked[..servers]).len(), servers);
+        assert!(late.windows(3).all(|calls| calls[2] - calls[0] > Duration::from_secs(1)), "{late:?}");
     }
 }
 
@@ -102,12 +89,10 @@ fn every_server_hears_of_a_write_well_before_it_expires() {
     }
 }
 
-/// The slot of a server that was asked already is not left unused, since its next one may come after the timeout.
 #[test]
-#[should_panic(expected = "PR4:")]
-fn on_the_rota_too_every_server_is_asked_once_before_any_is_asked_twice() {
+fn on_a_full_link_too_every_server_is_asked_once_before_any_is_asked_twice() {
     for seed in 0..20 {
         let asked = run(&mut Stage::new().client(SERVERS, seed), short_query(), |call, _| ignored(call)).asked;
-        assert_eq!(BTreeSet::from_iter(&asked[..SERVERS]).len(), SERVERS, "PR4: it asked {asked:?}");
+        assert_eq!(BTreeSet::from_iter(&asked[..SERVERS]).len(), SERVERS, "it asked {asked:?}");
     }
 }
