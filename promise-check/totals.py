@@ -15,7 +15,6 @@ from scenarios import EVERYONE, cut_power, damage, kill, others, restore, scenar
 from workload import DONORS, FUNDS, MONTH, YEAR, Workload
 
 if TYPE_CHECKING:
-    from check import Findings
     from run import Run
 
 HALT_S = 22
@@ -152,9 +151,5 @@ def late_sign(run: "Run") -> None:
     client.stop()
 
 
-def outlasts_its_timeout(found: "Findings") -> bool:
-    return bool(found.promises() == [11])
-
-
-scenario("features", liars=0, fails_so=outlasts_its_timeout)(late_sign)
+scenario("features", liars=0)(late_sign)
 scenario("features", work=Totals, vouches=False, founding=lambda _: ["--schema", OPENHANDS_VIEWS])(totals)

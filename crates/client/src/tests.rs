@@ -17,10 +17,10 @@ mod late_writes;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;
+mod patience;
 mod platform;
 mod restarts;
 pub(crate) mod stage;
 mod stalls;
-mod under_load;
 mod visits;
 mod waits;

@@ -41,7 +41,7 @@ test("a phone does not hedge while its file says that all servers are slow", asy
     let calls = 0;
     const slow: typeof fetch = async (url, init) => {
       if (String(url).includes("/v1/query")) calls += 1;
-      await new Promise((resolve) => setTimeout(resolve, 500));
+      await new Promise((resolve) => setTimeout(resolve, 1500));
       return fetch(url, init);
     };
     const file = fileNaming([]);
@@ -53,7 +53,7 @@ test("a phone does not hedge while its file says that all servers are slow", asy
     await mine.query(ROW);
     return calls;
   };
-  expect(await callsWith(950)).toBe(1);
+  expect(await callsWith(1000)).toBe(1);
   expect(await callsWith()).toBeGreaterThan(1);
 });
 

@@ -21,7 +21,7 @@ use super::first_to_finish;
 use crate::{
     Call, Client, Delivery, Error, Fault, LightClientOn, Now, Platform,
     budget::{Budget, Purpose},
-    request::{TURN, patience_now},
+    request::{TURN, time_alone},
     trust::{accept::DETOUR, cross_checks::Claim},
 };
 use std::{
@@ -290,7 +290,7 @@ impl<D: Platform> LightClientOn<D> {
     fn scouts_are_late_at(&self) -> Duration {
         let (now, client) = (self.now().steady, self.client());
         let patience = client.selector.patience(None, client.limits.patience, now) + DETOUR;
-        now + patience_now(patience, &client.selector, now).min(TURN)
+        now + time_alone(patience, &client.selector, now).min(TURN)
     }
 
     /// Makes `call` as it is, or asks only for the hash that its proofs would end with. A full server closes calls, and one that

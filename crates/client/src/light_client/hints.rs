@@ -5,9 +5,7 @@
 //! once a reply is late. Where no datagram gets through, it fetches the publisher's file, which takes a connection.
 //! Once a hint shows load, or none comes, it asks no more for a while, so a crowd in distress asks no more than a healthy one.
 
-use crate::{
-    Expected, HintSource, LightClientOn, Platform, budget::Budget, request::write_hedge_delay, trust::accept::DETOUR,
-};
+use crate::{Expected, HintSource, LightClientOn, Platform, budget::Budget, trust::accept::DETOUR};
 use futures_util::future::{Either, select};
 use std::{pin::pin, time::Duration};
 use troth_model::Checked;
@@ -18,9 +16,7 @@ impl<D: Platform> LightClientOn<D> {
         let now = self.now();
         let (selector, time) = (&mut self.client().selector, checked.until.since(now.wall));
         selector.hint(checked.unresponsive.as_deref(), time, now.steady);
-        // More servers than may be faulty have failed the publisher, which is a sign of load whatever time it has measured.
-        let least_ms = checked.unresponsive.is_none().then_some(1);
-        selector.hint_slowness(checked.slow_ms.max(least_ms), time, now.steady);
+        selector.hint_slowness(checked.slow_ms, time, now.steady);
     }
 
     /// Returns work to run beside a request that `began` then, unless a hint would be of no use to it. The work gives whether it
@@ -37,7 +33,7 @@ impl<D: Platform> LightClientOn<D> {
         // A program that has named its server must be told if that fails.
         let is_settled = selector.is_connected(began) || selector.is_favourite_preferred();
         let asked_at = began.saturating_add(match expected {
-            Expected::Held => write_hedge_delay(limits.write_patience, selector, began).saturating_sub(DETOUR),
+            Expected::Held => selector.patience(None, limits.write_patience / 3, began),
             _ if is_settled => selector.patience(selector.favourite(), limits.patience, began) + DETOUR,
             _ => Duration::ZERO,
         });

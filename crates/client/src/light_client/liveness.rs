@@ -2,6 +2,7 @@
 //!
 //! A receipt waits for a block, so a write cannot tell a silent server from an honest one for seconds. A health check can tell
 //! within a round trip, and opens the connection that the write needs anyway. Its result decides only who is asked first.
+//! Where publishers name the servers that are down, no check is made, since in an overload each would be late and bring f more.
 
 use super::first_to_finish;
 use crate::{
@@ -33,7 +34,7 @@ impl<D: Platform> LightClientOn<D> {
             let has_no_choice = selector.servers() == 1 || selector.is_favourite_preferred();
             let is_needless = has_no_choice || selector.has_favourite_answered_within(UP_FOR, began);
             // On a slow link the search would end before any reply came.
-            let is_crowded = selector.is_overloaded(began) || selector.is_under_load(began);
+            let is_crowded = selector.is_overloaded(began) || selector.is_patient;
             if is_needless || !limits.hedging || is_crowded || search < 2 * patience {
                 return;
             }

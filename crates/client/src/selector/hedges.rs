@@ -31,10 +31,6 @@ impl HedgeBudget {
         self.answers < ANSWERS_PER_HEDGE && self.is_slow_to_connect.load(Relaxed)
     }
 
-    pub fn has_hedge(&self, now: Duration) -> bool {
-        !self.suspects_full_link() && !self.is_spent(now)
-    }
-
     pub fn is_spent(&self, now: Duration) -> bool {
         self.full_at > now + (HEDGES_MAX - 1) * REFILL_TIME
     }

@@ -113,8 +113,9 @@ fn every_request_keeps_to_its_deadline_and_its_calls_and_one_honest_server_is_en
         let count = |part: &str| targets.iter().filter(|target| target.contains(part)).count();
         let (cross_check, last_known, live) = (count("/v1/epochs"), count(Call::LAST_KNOWN), count("/livez"));
         let (others, seconds) = (targets.len() - cross_check - last_known - live, timeout.as_secs() as usize);
-        // A server that says that it is behind is owed a second call. A call to a cache has another beside it.
-        assert!(others <= 2 * N + 12 + seconds, "{case}: {others} calls");
+        // A server that says that it is behind is owed a second call. The calls to caches count too.
+        let others_max = 3 * N + 8 + seconds;
+        assert!(others <= others_max, "{case}: {others} calls");
         assert!(cross_check <= 8 * N * usize::from(has_slept), "{case}: {cross_check} calls to cross-check");
         assert!(last_known <= 10 * N + seconds && live <= 4, "{case}: {last_known} and {live} calls to survey");
         let hints_max = if work == Work::QueryOrLastKnown { 3 + seconds / 10 } else { 2 };

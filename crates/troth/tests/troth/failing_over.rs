@@ -10,9 +10,7 @@ use std::{
 };
 use tokio::runtime::Runtime;
 use troth_client::{LightClient, Limits, Outcome, Servers, Sighting};
-use troth_model::{
-    Condition, Freshness, Height, Moment, Network, Nonce, Order, Publisher, Query, Reply, Request, Rows, Scan,
-};
+use troth_model::{Condition, Freshness, Height, Moment, Network, Nonce, Order, Query, Reply, Request, Rows, Scan};
 use troth_sql::Command;
 
 fn unresponsive(site: &Site) -> Option<Vec<u16>> {
@@ -73,31 +71,31 @@ fn an_installed_client_learns_by_datagram_that_its_first_server_is_down() {
     assert_eq!(called.lock().unwrap()[0], 2);
 }
 
-/// Three of its addresses take the request and never reply. Without a hint, the fourth call would wait for 1.8 s.
+/// Its addresses take the request and never reply, and no datagram is answered. Without a hint, its second call would wait for 1.5 s.
 #[test]
-fn an_installed_client_whose_reply_is_late_fetches_the_hint_and_calls_a_fourth_server_early() {
+fn an_installed_client_whose_reply_is_late_fetches_the_file_and_leaves_the_server_that_it_names() {
     let mut site = Site::new();
-    site.up(&["--servers", "10", "--notice", "60"]);
+    site.up(&["--servers", "4", "--notice", "60"]);
     until("the file names none", || unresponsive(&site) == Some(vec![]));
     let mut network = Network { checked: None, ..site.network() };
-    network.publishers[0].file_url = Some([&network.publishers[0].url, Publisher::FILE_PATH].concat());
-    let limits = Limits { timeout: Duration::from_secs(60), ..Limits::default() };
+    let limits = Limits { timeout: Duration::from_secs(60), patience: Duration::from_millis(450), ..Limits::default() };
     let calls_in_time = |network: &Network| {
         let (client, called) = watched(network, limits);
-        let ask = async { tokio::time::timeout(Duration::from_millis(1700), client.header(Height(0))).await };
+        client.suggest(2);
+        let ask = async { tokio::time::timeout(Duration::from_millis(1450), client.header(Height(0))).await };
         Runtime::new().unwrap().block_on(ask).unwrap_err();
         called.lock().unwrap().len()
     };
     // The publisher goes on seeing the real servers, and this client sees only addresses that are silent.
-    let (published, silent) = (network.servers.clone(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let mut file = site.network();
+    let (mut file, silent) = (site.network(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    file.checked.as_mut().unwrap().unresponsive = Some(vec![2]);
     network.servers.iter_mut().for_each(|server| server.url = format!("http://{}", silent.local_addr().unwrap()));
-    assert_eq!(calls_in_time(&network), 3, "a file with other addresses says nothing about these");
+    network.publishers[0].file_url = Some(crate::harness::parrot(serde_json::to_vec(&file).unwrap()));
+    assert_eq!(calls_in_time(&network), 1, "a file with other addresses says nothing about these");
 
-    assert_eq!(file.servers, published);
     file.servers = network.servers.clone();
     network.publishers[0].file_url = Some(crate::harness::parrot(serde_json::to_vec(&file).unwrap()));
-    assert_eq!(calls_in_time(&network), 4);
+    assert_eq!(calls_in_time(&network), 2);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! How a request slows down on evidence of load, and that it still reaches every server.
+//! How a patient client's request slows down, and that it still reaches every server.
 
 use super::{device::*, stage::*};
 use crate::{Call, Client, Fault, Limits, Now};
@@ -27,7 +27,7 @@ fn early_calls(mut client: Client, response: &Response) -> Vec<u128> {
 }
 
 #[test]
-fn under_load_the_calls_of_a_query_come_ever_more_slowly() {
+fn the_calls_of_a_query_come_ever_more_slowly() {
     let stage = Stage::new();
     let among_silent = hinted(&stage).map(|client| early_calls(client, &silent()));
     assert_eq!(among_silent, [&[0, 900, 2400, 4800, 9800][..], &[0, 900, 2400, 4800, 9800], &[0, 5000]]);
@@ -38,7 +38,7 @@ fn under_load_the_calls_of_a_query_come_ever_more_slowly() {
 }
 
 #[test]
-fn under_load_a_write_that_is_refused_does_not_run_through_the_servers() {
+fn a_write_that_is_refused_does_not_run_through_the_servers() {
     for mut client in hinted(&Stage::new()) {
         let write = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
         let mut called = Vec::new();
