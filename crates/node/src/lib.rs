@@ -51,6 +51,7 @@ pub mod settings;
 mod signatures;
 pub mod states;
 pub mod status;
+pub mod tcp_info;
 pub mod timekeeper;
 pub mod veto;
 pub mod veto_context;

@@ -96,6 +96,11 @@ impl WorkerPools {
         }
     }
 
+    /// How long the oldest query that needs the disk has waited for a thread, among those of addresses within their share.
+    pub fn wait_for_disk(&self) -> Duration {
+        self.cold.queue.longest_wait(Instant::now())
+    }
+
     /// For work that is known to be costly.
     pub async fn run_costly<T: Send + 'static>(
         &self,

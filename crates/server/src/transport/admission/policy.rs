@@ -16,7 +16,7 @@ pub const SLOW_SATURATION: Duration = Duration::from_millis(500);
 /// How long a new connection may wait in a saturated queue. A client must hear of a refusal before it hedges.
 pub const WAIT_MAX: Duration = Duration::from_millis(80);
 
-/// Listening again takes the kernel a step for each open connection, so the port pauses for at least this long.
+/// Each pause of the port costs a new socket, so a full queue pauses it for at least this long.
 pub const PAUSE_MIN: Duration = Duration::from_millis(20);
 
 /// How long a query may wait in a saturated queue. It gets long, because a refused client must then connect elsewhere.
@@ -85,37 +85,6 @@ pub const BYSTANDER_MEMORY: Duration = Duration::from_secs(2);
 /// While none is known, a server that would pause its port looks for such others for so long in each interval.
 pub const SEARCH_TIME: Duration = Duration::from_millis(100);
 pub const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
-
-/// While it catches up after a start, a server admits an ever smaller share of the attempts to connect, and revises it this often.
-pub const THROTTLE_STEP: Duration = Duration::from_millis(100);
-
-/// That share does not fall while it accepts fewer connections a second than this, since they take little of its time.
-pub const THROTTLE_CONNECTIONS_MIN: f64 = 10.0;
-
-/// While pending connections wait, the share of hedges and late retries that the kernel answers halves at each such step, down to this.
-pub const RETRY_SHARE_MIN: f64 = 1.0 / 256.0;
-/// While none waits, it doubles in this time.
-pub const RETRY_SHARE_DOUBLING: Duration = Duration::from_millis(500);
-
-/// Once its link has been full, a server has the kernel ignore a share of the attempts to connect, and revises it this often.
-pub const LINK_THROTTLE_STEP: Duration = Duration::from_millis(50);
-
-/// It begins only once it has found the link full at so many revisions, each of which counts for about this long. An ignored
-/// attempt costs its client a second, so one hiccup of the machine must cause none.
-pub const LINK_FULL_STEPS_MIN: f64 = 3.0;
-pub const LINK_MEMORY: Duration = Duration::from_secs(3);
-
-/// A full link also loses packets. The share of segments that were lately sent again must be this far above the usual share.
-pub const LOSS_RISE_MIN: f64 = 0.02;
-/// A segment counts for about so long towards the recent share, and towards the usual one.
-pub const LOSS_MEMORY: Duration = Duration::from_secs(1);
-pub const USUAL_LOSS_MEMORY: Duration = Duration::from_secs(60);
-
-/// While the link has room, the share that it admits grows by this much in a second.
-pub const LINK_SHARE_GROWTH: f64 = 0.2;
-
-/// It always admits [`THROTTLE_CONNECTIONS_MIN`] a second, and this share, from which it estimates how many are trying.
-pub const LINK_SHARE_MIN: f64 = 0.02;
 
 /// The kernel's queue of connections. When a server dies its clients all turn to the others at once, and a connection
 /// that overflows this waits for a second.

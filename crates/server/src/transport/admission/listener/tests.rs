@@ -15,20 +15,9 @@ use tokio::time::timeout;
 const ENOUGH: usize = 4 * FLOODERS_MAX;
 
 fn connect(from: IpAddr, listener: &Listener) -> Option<TcpStream> {
-    connect_with(from, listener, |_| ())
-}
-
-fn retry_late(listener: &Listener) -> Option<TcpStream> {
-    connect_with(local(2), listener, |socket| {
-        socket.set_tcp_mss(troth_client::Call::LOW_PRIORITY_SEGMENT_BYTES).unwrap()
-    })
-}
-
-fn connect_with(from: IpAddr, listener: &Listener, set_up: impl FnOnce(&Socket)) -> Option<TcpStream> {
     let to = SocketAddr::new(if from.is_ipv4() { [127, 0, 0, 1].into() } else { from }, listener.address().port());
     let socket = Socket::new(Domain::for_address(to), Type::STREAM, None).unwrap();
     socket.bind(&SocketAddr::new(from, 0).into()).unwrap();
-    set_up(&socket);
     socket.connect_timeout(&to.into(), Duration::from_millis(500)).ok().map(|()| socket.into())
 }
 
@@ -43,7 +32,7 @@ async fn run_until_paused(
     is_saturated: bool,
 ) -> Vec<AddressPrefix> {
     let mut accepted = Vec::new();
-    while !matches!(listener.phase, Phase::Paused { .. }) {
+    while !matches!(listener.phase, Phase::Paused { .. }) || listener.has_backlog() {
         accepted.extend(
             timeout(RECHECK, listener.accept(pending_connections, || is_saturated)).await.map(|(_, from)| from),
         );
@@ -75,88 +64,44 @@ async fn a_connection_inherits_its_options_from_the_listener() {
     assert!(!stream.tcp_quickack().unwrap());
 }
 
+/// The loopback device carries every connection in these tests, and so stands for this machine's own callers.
 #[tokio::test]
-async fn while_it_catches_up_most_connections_are_refused_unless_they_are_local() {
-    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(StartThrottle::new(|| true));
+async fn a_shut_gate_pauses_the_port_in_each_period_but_never_for_this_machines_own_callers() {
+    let gate = Gate::new(|| Duration::from_secs(60));
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_gate(gate);
     let pending_connections = PendingConnections::new(ENOUGH);
-    let start = Instant::now();
-    let admitted = Vec::from_iter((1..=50).map(|step| {
-        listener.throttle.step(start + step * THROTTLE_STEP);
-        (0..1000).filter(|_| listener.admits([192, 0, 2, 1].into(), &pending_connections)).count()
-    }));
-    assert!(admitted[0] == 1000 && admitted[49] < 20, "{admitted:?}");
-    assert!((0..1000).all(|_| listener.admits(local(2), &pending_connections)));
+    (0..100_000).for_each(|_| listener.gate.note_connection(AddressPrefix::V4(1), None, Instant::now()));
+    for _ in 0..5 {
+        run_until_paused(&mut listener, &pending_connections, false).await;
+        assert!(matches!(listener.phase, Phase::Paused { refused: Refused::OtherMachines, .. }));
+        let _operator = connect(local(2), &listener).unwrap();
+        assert_eq!(listener.accept(&pending_connections, || false).await.1, local(2).into());
+        run_until_listening(&mut listener, &pending_connections).await;
+    }
+    let crowd = Vec::from_iter((0..ENOUGH as u32).map(|address| pending_connections.count(AddressPrefix::V4(address))));
+    while !matches!(listener.phase, Phase::Paused { refused: Refused::Everyone, .. }) {
+        _ = timeout(RECHECK, listener.accept(&pending_connections, || true)).await;
+    }
+    assert_refused_at_once(&listener);
+    drop(crowd);
 }
 
+/// The client hears no answer to its first packet until the port has paused, as if it were far away.
 #[tokio::test]
-async fn the_listener_throttles_a_start_by_itself_and_open_connections_still_work() {
-    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(StartThrottle::new(|| true));
-    let pending_connections = PendingConnections::new(ENOUGH);
-    let mut earlier = TcpStream::connect(listener.address()).unwrap();
-    let mut accepted = listener.accept(&pending_connections, || false).await.0.into_std().unwrap();
-    for _ in 0..33 {
-        sleep(THROTTLE_STEP).await;
-        (0..10_000).for_each(|_| _ = listener.throttle.admits());
-        listener.regulate(&pending_connections);
-    }
-    assert!((0..1000).filter(|_| listener.throttle.admits()).count() < 50);
-    accepted.set_nonblocking(false).unwrap();
-    earlier.write_all(b"still open").unwrap();
-    accepted.read_exact(&mut [0; 10]).unwrap();
-}
-
-#[tokio::test]
-async fn on_a_full_link_most_attempts_are_ignored_until_it_has_room_and_open_connections_still_work() {
-    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_link_throttle(LinkThrottle::new(|| true));
-    let pending_connections = PendingConnections::new(ENOUGH);
-    let mut earlier = TcpStream::connect(listener.address()).unwrap();
-    let mut accepted = listener.accept(&pending_connections, || false).await.0.into_std().unwrap();
-    while listener.link_throttle.admitted() > LINK_SHARE_MIN {
-        (0..10_000).for_each(|_| _ = listener.admits([192, 0, 2, 1].into(), &pending_connections));
-        listener.regulate(&pending_connections);
-    }
-    assert!((0..6).filter(|_| connect(local(2), &listener).is_some()).count() < 4);
-    accepted.set_nonblocking(false).unwrap();
-    earlier.write_all(b"still open").unwrap();
-    accepted.read_exact(&mut [0; 10]).unwrap();
-
-    (listener.link_throttle, listener.is_filter_stale) = (LinkThrottle::new(|| false), true);
-    listener.regulate(&pending_connections);
-    assert!((0..100).all(|_| connect(local(2), &listener).is_some()));
-}
-
-#[tokio::test]
-async fn while_pending_connections_wait_late_retries_are_ignored_and_first_calls_are_not() {
-    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
-    let pending_connections = PendingConnections::new(ENOUGH);
-    let waiting = pending_connections.count(local(3).into());
-    while listener.retry_throttle.admitted() > RETRY_SHARE_MIN {
-        sleep(THROTTLE_STEP).await;
-        listener.regulate(&pending_connections);
-    }
-    assert!((0..6).filter(|_| retry_late(&listener).is_some()).count() < 4);
-    assert!((0..20).all(|_| connect(local(2), &listener).is_some()));
-
-    drop(waiting);
-    while listener.retry_throttle.is_active() {
-        _ = timeout(THROTTLE_STEP, listener.accept(&pending_connections, || false)).await;
-    }
-    assert!((0..20).all(|_| retry_late(&listener).is_some()));
-}
-
-#[tokio::test]
-async fn a_flood_from_one_address_does_not_have_the_late_retries_of_others_ignored() {
-    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
-    let pending_connections = PendingConnections::new(ENOUGH);
-    let _flood = Vec::from_iter((0..ENOUGH).map(|_| pending_connections.count(local(1).into())));
-    while !listener.retry_throttle.is_active() {
-        sleep(THROTTLE_STEP).await;
-        listener.regulate(&pending_connections);
-    }
-    // The search for bystanders lasts here however slow the machine is.
-    listener.searched_at = Some(Instant::now() + Duration::from_secs(3600));
-    listener.regulate(&pending_connections);
-    assert!((0..20).all(|_| retry_late(&listener).is_some()));
+async fn a_handshake_that_is_under_way_outlasts_a_pause() {
+    let mut port = Port::bind((local(1), 0).into()).unwrap();
+    let far = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    far.attach_filter(&[socket2::SockFilter::new(nix::libc::BPF_RET as u16, 0, 0, 0)]).unwrap();
+    assert!(far.connect_timeout(&port.address().into(), Duration::from_millis(100)).is_err());
+    port.pause(Refused::Everyone);
+    assert_eq!(TcpStream::connect(port.address()).unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    far.detach_filter().unwrap();
+    let accepting = async {
+        while port.try_accept_paused().is_none() {
+            sleep(RECHECK).await;
+        }
+    };
+    timeout(STALL_TIME_MAX, accepting).await.expect("the pause has reset the handshake");
 }
 
 #[tokio::test]
@@ -193,7 +138,7 @@ async fn pending_connections_that_wait_in_vain_leave_fewer_places_until_as_many_
     assert_eq!(accepted, [local(2).into()], "what the kernel has accepted already is not wasted");
     assert_refused_at_once(&listener);
     assert!(
-        !has_room(&mut listener, &pending_connections) && listener.ignored.is_empty(),
+        !has_room(&mut listener, &pending_connections) && listener.port.ignored().is_empty(),
         "a few visitors are no flooders"
     );
 
@@ -235,7 +180,7 @@ async fn a_flooder_cannot_keep_the_port_paused_for_a_visitor_that_it_has_yet_to_
     listener.searched_at = listener.searched_at.map(|at| at + Duration::from_secs(3600));
     let _visitor = connect(local(2), &listener).unwrap();
     assert_eq!(listener.accept(&pending_connections, || true).await.1, local(2).into());
-    assert_eq!((listener.phase, listener.ignored), (Phase::Listening, vec![local(1).into()]));
+    assert_eq!((listener.phase, listener.port.ignored()), (Phase::Listening, &[local(1).into()][..]));
 }
 
 #[tokio::test]
@@ -246,7 +191,7 @@ async fn an_address_that_floods_the_queue_is_ignored_for_a_while_and_hundreds_of
     let mut earlier = connect(flooder, &listener).unwrap();
     let mut accepted = listener.accept(&pending_connections, || false).await.0.into_std().unwrap();
     let mut flood = Vec::from_iter((1..ENOUGH).map(|_| pending_connections.count(flooder.into())));
-    assert!(has_room(&mut listener, &pending_connections) && listener.ignored.is_empty(), "there is still room");
+    assert!(has_room(&mut listener, &pending_connections) && listener.port.ignored().is_empty(), "there is still room");
 
     flood.push(pending_connections.count(flooder.into()));
     let _bystander = connect(local(2), &listener);
@@ -276,7 +221,7 @@ async fn a_flooder_is_held_back_as_a_crowd_is_until_somebody_else_connects() {
         listener.accept(&pending_connections, || false).await;
         let _flood = fill();
         assert_eq!(
-            (has_room(&mut listener, &pending_connections), !listener.ignored.is_empty()),
+            (has_room(&mut listener, &pending_connections), !listener.port.ignored().is_empty()),
             (is_ignored, is_ignored)
         );
     }
@@ -288,9 +233,9 @@ async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
     if std::net::TcpListener::bind((v6, 0)).is_err() {
         return eprintln!("this machine has no IPv6");
     }
-    let listener = Listener::bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
-    let can_connect = |ignored: &[AddressPrefix]| {
-        syn_filter::ignore(listener.port.socket().into(), ignored, Admitted::EVERYONE).unwrap();
+    let mut listener = Listener::bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
+    let mut can_connect = |ignored: &[AddressPrefix]| {
+        listener.port.ignore(ignored.into()).unwrap();
         [local(2), v6].map(|from| connect(from, &listener).is_some())
     };
     let others = [AddressPrefix::V4(0), AddressPrefix::V6(1), AddressPrefix::V6(1 << 32)];
@@ -314,7 +259,11 @@ async fn a_flood_from_a_hundred_addresses_leaves_room_for_new_clients() {
         listener.bystander_seen_at = Some(Instant::now());
         is_accepting = has_room(&mut listener, &pending_connections);
     }
-    assert!(is_accepting, "the flood keeps new clients out, and {} addresses are ignored", listener.ignored.len());
+    assert!(
+        is_accepting,
+        "the flood keeps new clients out, and {} addresses are ignored",
+        listener.port.ignored().len()
+    );
 }
 
 /// One IPv6 /48 has so many prefixes.

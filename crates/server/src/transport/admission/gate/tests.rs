@@ -1,0 +1,143 @@
+//! A gate in front of a simulated link, in steps of a millisecond.
+
+use super::*;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::{ops::Range, sync::Arc};
+
+const MS: Duration = Duration::from_millis(1);
+/// What the link carries in a second, and what a visit and a refusal take of that.
+const PACKETS: f64 = 60_000.0;
+const VISIT_PACKETS: f64 = 30.0;
+const REFUSAL_PACKETS: f64 = 2.0;
+const CAPACITY: f64 = PACKETS / VISIT_PACKETS;
+
+struct Simulation {
+    gate: Gate,
+    own_delay: Arc<Mutex<Duration>>,
+    now: Instant,
+    random: StdRng,
+    /// The round trips of the visitors, in ms, without any queue.
+    distances: Range<u32>,
+    addresses: u32,
+    queue_s: f64,
+    handshakes: Vec<(Instant, Duration)>,
+}
+
+#[derive(Debug, Default)]
+struct Outcome {
+    admitted_share: f64,
+    admitted_per_s: f64,
+    longest_queue_s: f64,
+    longest_shut: Duration,
+}
+
+impl Simulation {
+    fn new(distances: Range<u32>) -> Self {
+        let own_delay = Arc::new(Mutex::new(Duration::ZERO));
+        let delay = own_delay.clone();
+        let gate = Gate::new(move || *delay.lock());
+        let (now, random) = (gate.stepped_at, StdRng::seed_from_u64(1));
+        let gate = Gate { began: now, ..gate };
+        Self { gate, own_delay, now, random, distances, addresses: u32::MAX, queue_s: 0.0, handshakes: Vec::new() }
+    }
+
+    fn run(&mut self, attempts_per_s: f64, seconds: u32) -> Outcome {
+        let (mut outcome, mut attempts, mut admitted, mut open_at) = (Outcome::default(), 0.0, 0.0, self.now);
+        for _ in 0..seconds * 1000 {
+            self.now += MS;
+            self.queue_s = (self.queue_s - MS.as_secs_f64()).max(0.0);
+            self.gate.step(self.now);
+            let is_shut = self.gate.is_shut(self.now);
+            for _ in 0..(attempts_per_s / 1000.0 + self.random.random::<f64>()) as u32 {
+                let distance = self.random.random_range(self.distances.clone()) * MS;
+                let round_trip = distance + Duration::from_secs_f64(self.queue_s);
+                self.handshakes.extend((!is_shut).then_some((self.now + round_trip, round_trip)));
+                self.queue_s += if is_shut { REFUSAL_PACKETS } else { VISIT_PACKETS } / PACKETS;
+                attempts += 1.0;
+                admitted += f64::from(!is_shut);
+            }
+            for (_, round_trip) in self.handshakes.extract_if(.., |(end, _)| *end <= self.now) {
+                let from = AddressPrefix::V4(self.random.random_range(0..self.addresses));
+                self.gate.note_connection(from, Some(round_trip), self.now);
+            }
+            open_at = if is_shut { open_at } else { self.now };
+            outcome.longest_shut = outcome.longest_shut.max(self.now - open_at);
+            outcome.longest_queue_s = outcome.longest_queue_s.max(self.queue_s);
+        }
+        Outcome { admitted_share: admitted / attempts, admitted_per_s: admitted / f64::from(seconds), ..outcome }
+    }
+}
+
+#[test]
+fn visitors_at_any_mix_of_distances_are_all_admitted_while_the_link_has_room() {
+    for (distances, attempts) in [(50..51, 1500.0), (10..400, 1500.0), (10..400, 100.0), (10..400, 10.0)] {
+        let mut simulation = Simulation::new(distances.clone());
+        simulation.run(attempts, 10);
+        let outcome = simulation.run(attempts, 120);
+        assert!(outcome.admitted_share > 0.99, "{distances:?} at {attempts}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_surge_keeps_the_link_busy_and_its_queue_short_and_all_are_admitted_soon_after() {
+    for (distances, multiple) in [(50..51, 1.3), (50..51, 3.0), (10..400, 1.3), (10..400, 3.0), (300..301, 2.0)] {
+        let mut simulation = Simulation::new(distances.clone());
+        simulation.run(0.4 * CAPACITY, 60);
+        simulation.run(multiple * CAPACITY, 10);
+        let surge = simulation.run(multiple * CAPACITY, 150);
+        // The refusals take their part of the link.
+        let most = (PACKETS - multiple * CAPACITY * REFUSAL_PACKETS) / (VISIT_PACKETS - REFUSAL_PACKETS);
+        assert!(
+            surge.admitted_per_s > 0.8 * most && surge.longest_queue_s < 0.7,
+            "{distances:?}, {multiple}: {surge:?}"
+        );
+        simulation.run(0.4 * CAPACITY, 4);
+        assert_eq!(simulation.run(0.4 * CAPACITY, 5).admitted_share, 1.0, "{distances:?}, {multiple}");
+    }
+}
+
+#[test]
+fn it_opens_in_every_period_however_far_behind_the_server_is() {
+    let mut simulation = Simulation::new(50..51);
+    *simulation.own_delay.lock() = Duration::from_secs(600);
+    assert_eq!(simulation.run(2.0, 20).admitted_share, 1.0, "a few clients are not held back");
+    simulation.run(500.0, 5);
+    let behind = simulation.run(500.0, 60);
+    assert!((0.03..0.1).contains(&behind.admitted_share) && behind.longest_shut < PERIOD, "{behind:?}");
+    *simulation.own_delay.lock() = Duration::ZERO;
+    simulation.run(500.0, 4);
+    assert_eq!(simulation.run(500.0, 5).admitted_share, 1.0);
+}
+
+#[test]
+fn one_large_block_holds_back_nobody() {
+    let mut simulation = Simulation::new(50..51);
+    simulation.run(500.0, 5);
+    *simulation.own_delay.lock() = Duration::from_secs(3600);
+    (1..STANDING_STEPS as u32).for_each(|step| simulation.gate.step(simulation.now + step * STEP));
+    assert!(!simulation.gate.is_throttling());
+}
+
+#[test]
+fn it_does_not_stick_when_the_crowd_leaves_or_only_far_clients_remain() {
+    let mut simulation = Simulation::new(20..21);
+    simulation.run(0.4 * CAPACITY, 60);
+    simulation.run(3.0 * CAPACITY, 10);
+    simulation.run(0.0, 8);
+    assert!(!simulation.gate.is_throttling());
+
+    simulation.run(3.0 * CAPACITY, 10);
+    simulation.distances = 300..301;
+    simulation.run(0.1 * CAPACITY, 60);
+    let far = simulation.run(0.1 * CAPACITY, 10);
+    assert_eq!(far.admitted_share, 1.0, "{far:?}");
+}
+
+#[test]
+fn slow_handshakes_from_a_few_addresses_feign_no_queue() {
+    let mut simulation = Simulation::new(20..21);
+    simulation.run(20.0, 60);
+    (simulation.distances, simulation.addresses) = (900..901, 3);
+    assert_eq!(simulation.run(500.0, 20).admitted_share, 1.0);
+}
