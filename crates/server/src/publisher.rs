@@ -6,21 +6,14 @@
 mod check;
 mod health;
 mod hints;
+mod port;
 
-use axum::{
-    Router,
-    body::Bytes,
-    extract::{DefaultBodyLimit, State},
-    http::StatusCode,
-    routing::{get, post},
-    serve::ListenerExt,
-};
 use parking_lot::Mutex;
 use std::{
     convert::Infallible,
     fs,
     io::Write,
-    net::{SocketAddr, TcpListener, UdpSocket},
+    net::{SocketAddr, UdpSocket},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -30,11 +23,12 @@ use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until},
 };
-use troth_model::{Attestation, Checked, Hash, Network, SecretKey, url};
+use troth_model::{Checked, Hash, Network, SecretKey, url};
 
 use crate::{
     Error,
     folder::{bad_file, cannot, network_text, parse},
+    transport::admission::listener::Listener,
 };
 use check::{Checker, Lease};
 use health::Health;
@@ -50,7 +44,7 @@ pub struct Publisher {
     checker: Checker,
     signer: Arc<Signer>,
     hints: Arc<Hints>,
-    sockets: Option<(TcpListener, UdpSocket)>,
+    sockets: Option<(Listener, UdpSocket)>,
 }
 
 #[derive(Default)]
@@ -88,27 +82,15 @@ impl Publisher {
 
     /// Runs until it is dropped. `report` is given the result of each check, and each file that is written between checks.
     pub async fn run(mut self, report: impl FnMut(Result<&Network, Error>)) -> Result<Infallible, Error> {
-        let register =
-            |(tcp, udp)| Ok((tokio::net::TcpListener::from_std(tcp)?, tokio::net::UdpSocket::from_std(udp)?));
-        let sockets: std::io::Result<_> = self.sockets.take().map(register).transpose();
-        let sockets = sockets.map_err(|cause| Error::Publisher(format!("cannot listen: {cause}")))?;
-        let hints = self.hints.clone();
-        let routes = Router::new().route(Attestation::PUBLISHER_PATH, post(attest));
-        let file = self.file.clone();
-        // It is written out anew, which leaves out any credentials that an operator has put in since the last check.
-        let text = move || read(&file).map(|network| network_text(&network).into_bytes());
-        let serve_file = async move || text().or(Err(StatusCode::SERVICE_UNAVAILABLE));
-        let routes = routes.route(troth_model::Publisher::FILE_PATH, get(serve_file));
-        let routes = routes.layer(DefaultBodyLimit::max(size_of::<Hash>())).with_state(self.signer.clone());
-        let serve = async {
-            if let Some((listener, datagrams)) = sockets {
-                // In a task of their own, datagrams do not wait for a check, and a flood of them holds up none.
-                let mut answering = tokio::task::JoinSet::new();
-                answering.spawn(async move { hints.answer(datagrams).await });
-                drop(axum::serve(listener.tap_io(|tcp| _ = tcp.set_nodelay(true)), routes).await);
-            }
-            std::future::pending().await
+        // In a task of their own, datagrams do not wait for a check, and a flood of them holds up none.
+        let mut answering = tokio::task::JoinSet::new();
+        let serve = |(listener, datagrams)| {
+            let (hints, datagrams) = (self.hints.clone(), tokio::net::UdpSocket::from_std(datagrams)?);
+            answering.spawn(async move { hints.answer(datagrams).await });
+            port::serve(listener, self.file.clone(), self.signer.clone())
         };
+        let serving: std::io::Result<_> = self.sockets.take().map(serve).transpose();
+        let _serving = serving.map_err(|cause| Error::Publisher(format!("cannot listen: {cause}")))?;
         let (report, dated) = (Mutex::new(report), Notify::new());
         let check = async {
             loop {
@@ -138,7 +120,6 @@ impl Publisher {
             }
         };
         tokio::select! {
-            never = serve => never,
             never = check => never,
             never = hint => never,
         }
@@ -197,18 +178,10 @@ fn undated(network: &Network) -> Network {
     Network { checked: None, ..network.clone() }
 }
 
-fn bind(address: SocketAddr) -> std::io::Result<(TcpListener, UdpSocket)> {
-    let (tcp, udp) = (TcpListener::bind(address)?, UdpSocket::bind(address)?);
-    tcp.set_nonblocking(true)?;
+fn bind(address: SocketAddr) -> std::io::Result<(Listener, UdpSocket)> {
+    let (tcp, udp) = (Listener::bind(address)?, UdpSocket::bind(address)?);
     udp.set_nonblocking(true)?;
     Ok((tcp, udp))
-}
-
-async fn attest(State(signer): State<Arc<Signer>>, root: Bytes) -> Result<Vec<u8>, StatusCode> {
-    let root = Hash(root[..].try_into().map_err(|_| StatusCode::BAD_REQUEST)?);
-    let lease = signer.lease.lock().filter(|(_, lease)| !lease.left().is_zero());
-    let (key, (epoch_start, _)) = signer.key.as_ref().zip(lease).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    Ok(key.sign(&Attestation::message(epoch_start, root)).0.into())
 }
 
 fn read(file: &Path) -> Result<Network, Error> {
@@ -232,7 +205,7 @@ fn replace(file: &Path, network: &Network) -> Result<(), Error> {
 async fn a_password_in_the_file_is_neither_served_nor_silently_dropped() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     let (dir, key) = (tempfile::tempdir().unwrap(), || SecretKey::from_seed([9; 32]));
-    let (file, silent) = (dir.path().join("network.json"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (file, silent) = (dir.path().join("network.json"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let url = format!("http://{}", silent.local_addr().unwrap());
     let public = network_text(&Network {
         servers: vec![troth_model::ServerAddress { url: url.clone() }],
@@ -245,7 +218,7 @@ async fn a_password_in_the_file_is_neither_served_nor_silently_dropped() {
     fs::write(&file, public.replacen("http://", "http://ann:secret@", 1)).unwrap();
     let refusal = open().err().map(|error| error.to_string()).unwrap_or_default();
 
-    let address = publisher.sockets.as_ref().unwrap().0.local_addr().unwrap();
+    let address = publisher.sockets.as_ref().unwrap().0.address();
     let fetch = async {
         let (mut socket, mut reply) = (tokio::net::TcpStream::connect(address).await.unwrap(), String::new());
         socket.write_all(b"GET /network.json HTTP/1.0\r\n\r\n").await.unwrap();
@@ -253,7 +226,7 @@ async fn a_password_in_the_file_is_neither_served_nor_silently_dropped() {
     };
     tokio::select! {
         Err(error) = publisher.run(|_| ()) => panic!("{error}"),
-        reply = fetch => assert!(reply.ends_with(&public), "{reply:.400}"),
+        reply = fetch => assert!(reply.ends_with(&public) && reply.contains("cache-control: no-cache"), "{reply:.400}"),
     }
     assert!(refusal.contains("no credentials") && !refusal.contains("secret"), "{refusal}");
 }

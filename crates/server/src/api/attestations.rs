@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{Semaphore, mpsc, oneshot},
     time::{Instant, sleep, timeout},
 };
 use troth_client::{Call, Servers};
@@ -30,6 +30,8 @@ const BATCH_MAX: usize = 4096;
 const WAIT_MAX: Duration = Duration::from_millis(1200);
 /// A late call may still end, so that the next one finds its connection open.
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
+/// Each call to a publisher needs a connection. While so many are under way to each one, the batches grow instead.
+const CALLS_MAX: usize = 16;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// How often the list of publishers is read from the roster, in which an operator may have replaced `network.json`.
 const RELOAD_EVERY: Duration = Duration::from_secs(5);
@@ -49,6 +51,7 @@ struct Wish {
 struct Link {
     publisher: Publisher,
     server: Servers,
+    calls: Arc<Semaphore>,
     /// When to call it next, while it counts as silent.
     probe_at: Mutex<Option<Instant>>,
     /// When its last true signature came.
@@ -97,7 +100,12 @@ async fn relay(roster: Roster, status: Arc<Status>, mut wishes: mpsc::Receiver<W
             links = links_to_publishers(&roster, &links);
             reload_at = Instant::now() + RELOAD_EVERY;
         }
-        tokio::spawn(grant(std::mem::take(&mut batch), links.clone(), roster.trust().epoch_start()));
+        // A link that stays full for as long as a call may take falls silent, so this ends.
+        while links.iter().any(|link| link.is_heard()) && !links.iter().any(|link| link.is_heard() && link.has_room()) {
+            sleep(BEAT).await;
+            batch.extend(std::iter::from_fn(|| wishes.try_recv().ok()).take(BATCH_MAX - batch.len()));
+        }
+        tokio::spawn(grant(std::mem::take(&mut batch), &links, roster.trust().epoch_start()));
         sleep(if status.has_spare_core() { BEAT } else { LONG_BEAT }).await;
     }
 }
@@ -111,7 +119,8 @@ fn links_to_publishers(roster: &Roster, old: &[Arc<Link>]) -> Vec<Arc<Link>> {
         let server = server.inspect_err(|error| tracing::warn!(%error, "a publisher cannot be called")).ok()?;
         Some(Arc::new(Link {
             publisher: publisher.clone(),
-            server,
+            server: server.apart(CALLS_MAX),
+            calls: Semaphore::new(CALLS_MAX).into(),
             probe_at: Mutex::new(None),
             signed_at: Mutex::new(None),
         }))
@@ -120,22 +129,33 @@ fn links_to_publishers(roster: &Roster, old: &[Arc<Link>]) -> Vec<Arc<Link>> {
     network.publishers.iter().filter_map(|publisher| kept(publisher).or_else(|| open(publisher))).collect()
 }
 
-async fn grant(wishes: Vec<Wish>, links: Vec<Arc<Link>>, epoch_start: Hash) {
+/// Begins the calls at once, and returns the task that passes on the first signature.
+fn grant(wishes: Vec<Wish>, links: &[Arc<Link>], epoch_start: Hash) -> impl Future<Output = ()> + use<> {
     let batch = Nonce::batch(wishes.iter().map(|wish| wish.nonce));
     let root = batch.hash();
-    let calls = links.into_iter().filter_map(|link| link.begin_call(epoch_start, root));
-    let mut calls = FuturesUnordered::from_iter(calls);
-    while let Some(ended) = calls.next().await {
-        let Ok(Some((publisher, signature))) = ended else { continue };
-        for (position, wish) in (0..).zip(wishes) {
-            let path = batch.path(position.into()).collect();
-            drop(wish.attestation.send(Attestation { publisher, signature, position, path })); // The client may have left.
+    let mut calls =
+        FuturesUnordered::from_iter(links.iter().filter_map(|link| link.clone().begin_call(epoch_start, root)));
+    async move {
+        while let Some(ended) = calls.next().await {
+            let Ok(Some((publisher, signature))) = ended else { continue };
+            for (position, wish) in (0..).zip(wishes) {
+                let path = batch.path(position.into()).collect();
+                drop(wish.attestation.send(Attestation { publisher, signature, position, path })); // The client may have left.
+            }
+            return;
         }
-        return;
     }
 }
 
 impl Link {
+    fn is_heard(&self) -> bool {
+        self.probe_at.lock().is_none()
+    }
+
+    fn has_room(&self) -> bool {
+        self.calls.available_permits() > 0
+    }
+
     /// Calls the publisher in a task of its own, since dropping a call would close its connection. It returns `None` if the
     /// result is not worth waiting for.
     fn begin_call(
@@ -143,7 +163,7 @@ impl Link {
         epoch_start: Hash,
         root: Hash,
     ) -> Option<oneshot::Receiver<Option<(PublicKey, Signature)>>> {
-        let now = Instant::now();
+        let (now, permit) = (Instant::now(), self.calls.clone().try_acquire_owned().ok()?);
         let is_silent = match &mut *self.probe_at.lock() {
             Some(at) if now < *at => return None,
             Some(at) => {
@@ -173,6 +193,7 @@ impl Link {
             if is_late {
                 drop(timeout(CALL_TIME_MAX, call).await);
             }
+            drop(permit);
         });
         (!is_silent).then_some(receiver)
     }

@@ -6,6 +6,7 @@
 //! clients that nobody has blocked. So it begins again only when *every* address has answered, or when its operator vouches.
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use std::{
     net::IpAddr,
     time::{Duration, Instant, UNIX_EPOCH},
@@ -20,7 +21,8 @@ use crate::{Error, updated_network};
 /// A block may be dated ahead of honest clocks, and those differ from each other.
 const CLOCK_MARGIN: Duration = Duration::from_secs(2);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A server whose gate is nearly shut opens its port for a moment in each period, and a steady beat could miss every one.
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(50);
 /// An operator's word is of the moment at which it is given. Whoever blocks the first check must not keep it alive.
 const VOUCH_TIME: Duration = Duration::from_secs(60);
 
@@ -35,6 +37,8 @@ pub struct Lease {
 pub struct Checker {
     /// The hashes of the committees that cannot have retired, for so long.
     in_office: Vec<(Hash, Lease)>,
+    /// The connections of the last check, and the file that they were made for. A gate refuses only new ones.
+    connections: Mutex<Option<(Network, Servers)>>,
 }
 
 impl Lease {
@@ -56,7 +60,7 @@ impl Checker {
         let checked = file.checked.as_ref().filter(|checked| checked.at <= now.after(CLOCK_MARGIN));
         let length = checked.map(|checked| checked.until.since(now)).max(is_vouched.then_some(VOUCH_TIME));
         let lease = Lease { length: length.unwrap_or_default(), ..Lease::beginning_now() };
-        Ok(Self { in_office: vec![(committee, lease)] })
+        Ok(Self { in_office: vec![(committee, lease)], connections: Mutex::default() })
     }
 
     /// Returns today's `network.json`. If the network gives notice, it also returns the epoch's start and the lease on that.
@@ -82,13 +86,22 @@ impl Checker {
             (pending.next_committee, lease_until(due.after(seconds(pending.next_seconds.min(notice.seconds)))))
         });
         self.in_office = Vec::from_iter([(committee, lease)].into_iter().chain(next));
+        // Readers compare the file's dates with a host's clock, of which the network's time may run far ahead.
+        let at = now.min(wall_time());
         let checked = (!lease.length.is_zero()).then(|| Checked {
-            at: now,
-            until: now.after(lease.length),
+            at,
+            until: at.after(lease.length),
             unresponsive: None,
             slow_ms: None,
         });
         Ok((Network { checked, ..network }, (notice.seconds > 0).then(|| (trust.epoch_start(), lease))))
+    }
+
+    fn connections_to(&self, network: Network) -> Result<Servers, Error> {
+        let mut kept = self.connections.lock();
+        let servers = kept.take().filter(|(old, _)| *old == network).map(|(_, servers)| servers);
+        let servers = servers.map_or_else(|| Servers::new(&network), Ok)?;
+        Ok(kept.insert((network, servers)).1.clone())
     }
 
     /// Asks every address of the old file and the new for its last proof of an epoch, and fails unless enough of them have the
@@ -96,7 +109,7 @@ impl Checker {
     async fn confirm(&self, old: &Network, new: &Network, trust: &TrustAnchor) -> Result<(), Error> {
         let mut addresses = new.servers.clone();
         addresses.extend(old.servers.iter().filter(|address| !new.servers.contains(address)).cloned());
-        let servers = &Servers::new(&Network { servers: addresses.clone(), ..new.clone() })?;
+        let servers = &self.connections_to(Network { servers: addresses.clone(), ..new.clone() })?;
         let agrees = async |server| {
             let call = Call::new(server, format!("/v1/epochs?after={}", trust.epoch().saturating_sub(1)), Vec::new());
             let call = send_until_admitted(servers, Call { bytes_max: Reply::EPOCHS_BYTES_MAX, ..call });
@@ -137,7 +150,7 @@ async fn send_until_admitted(servers: &Servers, call: Call) -> Result<Delivery, 
     loop {
         match servers.send(call.clone()).await {
             Err(Fault::Dropped | Fault::NotConnected(_) | Fault::Silent | Fault::Refused { status: 429, .. }) => {
-                sleep(RETRY_PAUSE).await;
+                sleep(RETRY_PAUSE_MAX.mul_f64(rand::random())).await;
             }
             result => return result,
         }
