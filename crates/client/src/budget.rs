@@ -4,10 +4,8 @@
 //! and they stay well within it. The budget is what holds if a server finds a way to draw more out of them.
 
 use crate::{Call, Delivery, Fault, HintSource, Platform};
-use futures_util::future::{Either, select};
 use std::{
     ops::{Deref, DerefMut},
-    pin::pin,
     sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -81,11 +79,6 @@ impl<D: Platform> Device<D> {
 
     pub async fn fetch_hint(&self, source: HintSource, budget: &Budget) -> Option<Checked> {
         if self.spend(budget, Purpose::Hint).await { self.0.fetch_hint(source).await } else { None }
-    }
-
-    /// Returns whether `work` has ended by the budget's deadline.
-    pub async fn within(&self, budget: &Budget, work: impl Future<Output = ()> + Unpin) -> bool {
-        matches!(select(work, pin!(self.sleep_until(budget.deadline))).await, Either::Left(_))
     }
 
     /// Waits until one more call is allowed, and returns whether that is before the deadline.

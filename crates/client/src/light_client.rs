@@ -120,7 +120,7 @@ impl<D: Platform> LightClientOn<D> {
     /// Takes in what its home holds, as it will again at each step.
     pub async fn recall(&self) -> Result<(), Error> {
         let timeout = self.limits().timeout;
-        self.at_home(self.now().steady.saturating_add(timeout), |_| ()).await
+        self.update_home(self.now().steady.saturating_add(timeout), None).await
     }
 
     /// What it would keep in a home. See [`Client::memory`].

@@ -24,8 +24,9 @@ use crate::{
     request::{TURN, time_alone},
     trust::{accept::DETOUR, cross_checks::Claim},
 };
+use futures_util::future::{Either, select};
 use std::{
-    future::{pending, poll_fn},
+    future::poll_fn,
     pin::{Pin, pin},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     task::Poll,
@@ -53,11 +54,9 @@ const CROSS_CHECK_PAUSE: Duration = Duration::from_secs(60 * 60);
 /// How often a request looks whether another's cross-check is over.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-pub(super) const LATE: Error = Error::Late(
-    "a client that is new or has slept must give every address 2 s to report new validators; raise the timeout",
-);
+pub(super) const LATE: Error = Error::Late("every address must have 2 s to report new validators; raise the timeout");
 
-/// A cross-check that runs beside a request, and when its wait for silent addresses ends. It gives whether any has answered.
+/// A cross-check that runs beside a request, and when its wait for silent addresses ends.
 pub(super) type CrossCheck<F> = (Pin<Box<F>>, Duration);
 
 /// A call that has ended, with its result and whether that came with an attestation.
@@ -92,7 +91,7 @@ impl<D: Platform> LightClientOn<D> {
         &self,
         budget: &Budget,
         is_awaited: &IsAwaited,
-    ) -> Option<CrossCheck<impl Future<Output = bool>>> {
+    ) -> Option<CrossCheck<impl Future<Output = Option<()>>>> {
         let claim = self.has_slept().then(|| self.client().cross_checks.claim())??;
         let calls = Box::pin(self.cross_check(Some(claim), WAIT_AFTER_SLEEP, budget, is_awaited, Vec::new()));
         Some((calls, self.now().steady + WAIT_AFTER_SLEEP))
@@ -102,49 +101,47 @@ impl<D: Platform> LightClientOn<D> {
     /// has ended, and the servers that it has `called`.
     pub(super) async fn await_cross_check(
         &self,
-        own: Option<CrossCheck<impl Future<Output = bool>>>,
+        own: Option<CrossCheck<impl Future<Output = Option<()>>>>,
         is_awaited: &IsAwaited,
         budget: &Budget,
         called: &[usize],
     ) -> bool {
         is_awaited.store(true, Relaxed);
-        let checks = async {
-            if let Some((calls, until)) = own {
-                // One that nobody answered before this reply came was made offline, and counts for nothing.
-                let was_in_time = self.now().steady < until;
-                if calls.await || was_in_time {
-                    self.note_cross_checked();
-                }
+        if let Some((calls, until)) = own {
+            // One that nobody answered before this reply came was made offline, and counts for nothing.
+            let was_in_time = self.now().steady < until;
+            if calls.await.is_some() && was_in_time {
+                self.note_cross_checked();
             }
-            // The other request may never be polled again.
+        }
+        // The other request may never be polled again.
+        let now = self.now().steady;
+        let patience_ends = budget.deadline.min(now + half_of_rest(budget, now));
+        while self.has_slept() {
+            let claim = self.client().cross_checks.claim();
             let now = self.now().steady;
-            let patience_ends = now + (budget.deadline.saturating_sub(now) / 2).clamp(TIME_NEEDED, WAIT_WHEN_BEHIND);
-            while self.has_slept() {
-                let claim = self.client().cross_checks.claim();
-                let now = self.now().steady;
-                if claim.is_some() || now >= patience_ends {
-                    let may_scout = self.has_publishers() && budget.deadline.saturating_sub(now) >= SCOUTING_TIME_MIN;
-                    let scouts = if may_scout { self.pick_scouts(called, now) } else { Vec::new() };
-                    Box::pin(self.cross_check(claim, WAIT_AFTER_SLEEP, budget, is_awaited, scouts)).await;
-                    return self.note_cross_checked();
-                }
-                self.platform.sleep_until(now + LOOK_EVERY).await;
+            if claim.is_some() || now >= patience_ends {
+                let may_scout = self.has_publishers() && budget.deadline.saturating_sub(now) >= SCOUTING_TIME_MIN;
+                let scouts = if may_scout { self.pick_scouts(called, now) } else { Vec::new() };
+                let ended = Box::pin(self.cross_check(claim, WAIT_AFTER_SLEEP, budget, is_awaited, scouts)).await;
+                return ended.inspect(|()| self.note_cross_checked()).is_some();
             }
-        };
-        self.platform.within(budget, pin!(checks)).await
+            self.platform.sleep_until(patience_ends.min(now + LOOK_EVERY)).await;
+        }
+        true
     }
 
     /// For a client that [was told a time long past](Client::needs_cross_check). Returns false at the deadline.
     pub(super) async fn cross_check_at_length(&self, budget: &Budget) -> bool {
         let claim = self.client().cross_checks.claim();
-        let wait = (budget.deadline.saturating_sub(self.now().steady) / 2).clamp(WAIT_AFTER_SLEEP, WAIT_WHEN_BEHIND);
-        let check = async {
-            Box::pin(self.cross_check(claim, wait, budget, &IsAwaited::new(true), Vec::new())).await;
+        let wait = half_of_rest(budget, self.now().steady);
+        let ended = Box::pin(self.cross_check(claim, wait, budget, &IsAwaited::new(true), Vec::new())).await;
+        if ended.is_some() {
             self.note_cross_checked();
             let now = self.now();
             self.client().cross_checks.lock().ended_at_length = Some(now.wall);
-        };
-        self.platform.within(budget, pin!(check)).await
+        }
+        ended.is_some()
     }
 
     /// Takes in the proofs of epochs in the `reply` to a call, and then its attestation, which is of the epoch that they lead to.
@@ -175,17 +172,32 @@ impl<D: Platform> LightClientOn<D> {
         self.client().cross_checks.lock().ended = Some(now.wall);
     }
 
-    /// Returns whether any address has answered. It takes up to `wait`, and more if it must fetch proofs, whatever the deadline.
-    /// On a slow link, its calls go on for as long as none has been answered and no reply waits. The time that its `scouts` have
-    /// to themselves comes on top of that.
+    /// Returns `None` if the budget has cut it short. It is on record once any address has answered and the others have had their time.
     async fn cross_check(
+        &self,
+        claim: Option<Claim>,
+        wait: Duration,
+        budget: &Budget,
+        is_awaited: &IsAwaited,
+        scouts: Vec<usize>,
+    ) -> Option<()> {
+        let calls = pin!(self.ask_all(claim, wait, budget, is_awaited, scouts));
+        match select(calls, pin!(self.platform.sleep_until(budget.deadline))).await {
+            Either::Left((ended, _)) => ended,
+            Either::Right(_) => None,
+        }
+    }
+
+    /// It takes up to `wait`, and more if it must fetch proofs. On a slow link, its calls go on for as long as none has been
+    /// answered and no reply waits. The time that its `scouts` have to themselves comes on top of that.
+    async fn ask_all(
         &self,
         mut claim: Option<Claim>,
         wait: Duration,
         budget: &Budget,
         is_awaited: &IsAwaited,
         scouts: Vec<usize>,
-    ) -> bool {
+    ) -> Option<()> {
         let epoch = self.client().last_checked_epoch();
         let target = format!("/v1/epochs?after={epoch}");
         let time = budget.deadline.saturating_sub(budget.began);
@@ -211,7 +223,7 @@ impl<D: Platform> LightClientOn<D> {
                     // The reply that waits may be a lie, and this connection is open.
                     self.client().selector.suggest(call.server);
                     self.note_cross_checked();
-                    return true;
+                    return Some(());
                 }
                 scouted.push(answer);
             }
@@ -231,7 +243,7 @@ impl<D: Platform> LightClientOn<D> {
             match answer {
                 Some((_, _, true)) => {
                     self.note_cross_checked();
-                    return true;
+                    return Some(());
                 }
                 Some((_, Ok(reply), _)) if !is_brief => {
                     is_answered = true;
@@ -277,14 +289,14 @@ impl<D: Platform> LightClientOn<D> {
                 }
             }
         }
-        // A call that had to wait for the budget has not had its time.
-        if budget.allowed_at(Purpose::CrossCheck) > began {
-            return pending().await;
+        // A call that the budget has held back or refused has not had its time.
+        if budget.allowed_at(Purpose::CrossCheck) > began || self.now().steady >= budget.deadline {
+            return None;
         }
         if is_answered {
             self.note_cross_checked();
         }
-        is_answered
+        Some(())
     }
 
     fn scouts_are_late_at(&self) -> Duration {
@@ -344,6 +356,11 @@ impl<D: Platform> LightClientOn<D> {
             && !is_recent(record.ended)
             && client.vouched.is_none_or(|(from, time)| now.since(from) >= time)
     }
+}
+
+/// Half of the time that is left, within the bounds of a cross-check's wait.
+fn half_of_rest(budget: &Budget, now: Duration) -> Duration {
+    (budget.deadline.saturating_sub(now) / 2).clamp(TIME_NEEDED, WAIT_WHEN_BEHIND)
 }
 
 /// A record from the future shows only that the device's clock has been set back.

@@ -6,6 +6,7 @@ use crate::{
 };
 use futures_util::future::select;
 use std::{future::poll_fn, pin::pin, sync::atomic::AtomicUsize, time::Duration};
+use troth_verify::{ScanResults, Verified};
 
 /// An answer waits for the validators' addresses this long, and so many times as long as it took itself, since the link may be slow.
 const ADDRESS_WAIT: Duration = Duration::from_secs(2);
@@ -59,7 +60,19 @@ impl<D: Platform> LightClientOn<D> {
         let (called, heard) = (&mut Called { light_client: self, servers: Vec::new() }, &AtomicUsize::new(0));
         let budget = &self.budget_until(deadline);
         let (found, _) = self.exchange(&mut task, budget, called, heard, &Buffers::default()).await.ok()?;
-        self.at_home(deadline, |client| client.learn_addresses(&found.value, epoch)).await.ok()
+        self.update_home(deadline, Some((&found.value, epoch))).await.ok()
+    }
+
+    /// Takes in what the home holds, and stores what this client knows. That may be the `addresses` that it has read in an epoch.
+    pub(super) async fn update_home(
+        &self,
+        deadline: Duration,
+        addresses: Option<(&Verified<ScanResults>, u64)>,
+    ) -> Result<(), Error> {
+        self.at_home(deadline, |client| {
+            addresses.into_iter().for_each(|(found, epoch)| client.learn_addresses(found, epoch))
+        })
+        .await
     }
 
     /// With f + 1 retired keys, a liar can show an old header with a time reading to match. Only the wall clock would tell.
@@ -68,7 +81,7 @@ impl<D: Platform> LightClientOn<D> {
             return Ok(true);
         }
         let is_complete = self.cross_check_at_length(budget).await;
-        self.at_home(budget.deadline, |_| ()).await?;
+        self.update_home(budget.deadline, None).await?;
         let client = self.client();
         match client.memory.fork() {
             Some(fork) => Err(Error::Fork(fork.clone())),

@@ -50,7 +50,7 @@ const SURVEY_PAUSE: Duration = Duration::from_secs(30);
 const HIGHER_STATE_WAIT: Duration = Duration::from_secs(2);
 /// A current answer is not awaited into the last such part of the timeout, which the last known one needs.
 const LAST_PART: u32 = 4;
-const NO_CROSS_CHECK: Option<CrossCheck<Pending<bool>>> = None;
+const NO_CROSS_CHECK: Option<CrossCheck<Pending<Option<()>>>> = None;
 
 /// Reads from the highest state that was found, or from a later one.
 #[derive(Debug)]
