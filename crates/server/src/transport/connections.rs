@@ -187,7 +187,7 @@ impl Connection {
         let admission =
             async { self.caller.turn_or_refusal().await.is_ok() && self.thread.table.wait_for_room().await };
         let is_admitted = unless_hung_up(stream, pin!(admission)).await?;
-        counted.end_wait(is_admitted);
+        counted.end_wait(is_admitted, self.thread.scheduler.is_saturated());
         if !is_admitted {
             listener::reset_on_close(stream.socket(), &self.thread.table.pending_connections);
             return Err(io::ErrorKind::ConnectionRefused.into());

@@ -38,9 +38,6 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from statistics import fmean, median
 
-sys.path.append(str(Path(__file__).resolve().parents[4] / "scripts"))
-from control_groups import control_group  # noqa: E402
-
 SERVERS, SITE = 12, 4
 KILLED, PAUSED, THIRD, LAGGARD = 1, 6, 11, 9
 # Each server's share of the usual speed.
@@ -72,7 +69,7 @@ def options():
     add("--laggard-execution", type=float, default=0.3, help="the same for execution, in which large blocks are far cheaper")
     add("--phases", default="12,6,25,10,10", help="the seconds of arriving, health, the trigger, settling and after")
     add("--ledger", type=int, default=20_000, help="the rows at the start")
-    add("--memory", type=int, help="the MB of each server, with its cache of files. The data is then on the disk, in $TMPDIR")
+    add("--cache", type=int, help="the MB of each server's cache. Its data is then in $TMPDIR, and leaves the kernel's cache twice a second")
     add("--fixed-weight", type=float, default=0, help="what a packet of consensus or of a publisher counts for; 0 lets it pass the queues")
     add("--loads", type=int, default=12, help="processes, each with its own limit on sockets")
     add("--addresses", type=int, default=2, help="that each load process has")
@@ -81,7 +78,7 @@ def options():
     add("--bench", default="", help="further options for `troth bench`")
     add("--keep", type=Path, help="a folder for the logs and figures")
     if parser.parse_args().scenario == "machines":
-        parser.set_defaults(phases="20,6,150,10,20", ledger=1_500_000, memory=400, fixed_weight=0.04, short=1.0)
+        parser.set_defaults(phases="20,6,150,10,20", ledger=500_000, cache=16, fixed_weight=0.04, short=1.0)
     args = parser.parse_args()
     args.scenario = "faults" if args.scenario == "machines" else args.scenario
     args.queries = args.queries or (1400 if args.scenario == "laggard" else 2000)
@@ -93,7 +90,7 @@ class Run:
         self.args, self.troth, self.scratch, self.stack = args, troth, scratch, stack
         self.net, self.ledger = scratch / "net", ["--seed", "1", "--rows", str(args.ledger), "--ids", "random"]
         self.servers, self.groups, self.placed, self.cpu = {}, {}, {}, {}
-        self.healthy_use, self.joining = None, {}
+        self.healthy_use = None
         self.phases = [int(seconds) for seconds in args.phases.split(",")]
         self.speeds = [(speed, speed) for speed in SPEEDS]
         if args.scenario == "laggard" and not args.control:
@@ -135,22 +132,18 @@ class Run:
                 (folder / "cpu.cfs_period_us").write_text(str(period_us))
                 (folder / "cpu.cfs_quota_us").write_text(str(max(1000, round(share * period_us))))
 
-    def limit_memory(self):
-        """Makes a group for each server. The files leave the cache first, so that their pages count against whoever reads them."""
-        for file in filter(Path.is_file, self.net.rglob("*")):
-            with file.open("rb") as opened:
-                os.fsync(opened.fileno())
-                os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        for server in range(SERVERS):
-            group = self.stack.enter_context(control_group(f"collapse-{server}", "memory"))
-            group.set_memory(self.args.memory)
-            self.joining[server] = group.joining()
+    def drop_pages(self, stop):
+        """Stands for a state that is far larger than memory. A server needs too much of that for a real limit to bind here."""
+        while not stop.wait(0.5):
+            for file in self.net.glob("server-*/data/state/segments"):
+                with suppress(OSError), file.open("rb") as opened:
+                    os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def serve(self, server):
         """It starts on one core, and so has one thread of each kind. Those may later run on any core."""
         cores = sorted(os.sched_getaffinity(0))
         command = [*self.on(server), "taskset", "-c", cores[server % len(cores)], self.troth, "serve", self.net / f"server-{server}"]
-        self.servers[server] = self.spawn(f"server-{server}.log", *self.joining.get(server, []), *command)
+        self.servers[server] = self.spawn(f"server-{server}.log", *command)
 
     def tend(self, stop):
         """Holds each server's serving and executing threads to its quota, and notes their time in each second."""
@@ -189,6 +182,10 @@ class Run:
             text, count = re.subn(r"(?m)^(# )?block_bytes = .*", f"block_bytes = {(2 << 20) * max(args.rows, 200) // 5000}", file.read_text())
             if count != 1:
                 raise CouldNotRun("the settings have no block_bytes")
+            if args.cache:
+                text, count = re.subn(r"(?m)^(# )?cache_bytes = .*", f"cache_bytes = {args.cache << 20}", text)
+                if count != 1:
+                    raise CouldNotRun("the settings have no cache_bytes")
             file.write_text(text)
         top = self.make_group(Path("/sys/fs/cgroup/cpu") / f"troth-collapse-{os.getpid()}")
         (top / "cpu.shares").write_text("262144")
@@ -200,8 +197,6 @@ class Run:
             both = self.make_group(top / str(server))
             executing = self.make_group(both / "executing")
             self.groups[server] = {"serving": self.make_group(both / "serving"), "executing": executing, "other": top}
-        if args.memory:
-            self.limit_memory()
         rates = [args.packets * speed for speed in SPEEDS]
         command = ["nice", "-n", "-15", self.scratch / "tunnel", SERVERS, args.loads, args.addresses, args.queue_s, args.fixed_weight, *rates]
         self.tunnel = subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE, text=True)
@@ -226,6 +221,8 @@ class Run:
         stop = threading.Event()
         tender = threading.Thread(target=self.tend, args=[stop])
         tender.start()
+        if args.cache:
+            threading.Thread(target=self.drop_pages, args=[stop], daemon=True).start()
         self.stack.callback(lambda: (stop.set(), tender.join()))
 
     def offer(self):
@@ -360,7 +357,7 @@ def main():
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])
     with tempfile.TemporaryDirectory(prefix="troth-collapse-") as scratch:
         # Unless memory is to be short, the data stays in it, so that a busy disk is no trigger of its own.
-        if not args.memory:
+        if not args.cache:
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=6g", "tmpfs", scratch], check=True)
         try:
             with ExitStack() as stack:
@@ -371,7 +368,7 @@ def main():
         finally:
             if args.keep:
                 shutil.copytree(scratch, args.keep, ignore=shutil.ignore_patterns("net", "tunnel*", "run-*", "*.svg"), dirs_exist_ok=True)
-            if not args.memory:
+            if not args.cache:
                 subprocess.run(["umount", "--lazy", scratch])
 
 

@@ -13,13 +13,13 @@ pub const SATURATION: Duration = Duration::from_millis(250);
 /// long, a fifth of that work saturates it.
 pub const SLOW_SATURATION: Duration = Duration::from_millis(500);
 
-/// How long a new connection may wait in a saturated queue. A client must hear of a refusal before it hedges.
+/// A new connection that waits for longer in a saturated queue takes a place from those that may wait.
 pub const WAIT_MAX: Duration = Duration::from_millis(80);
 
 /// Each pause of the port costs a new socket, so a full queue pauses it for at least this long.
 pub const PAUSE_MIN: Duration = Duration::from_millis(20);
 
-/// How long a query may wait in a saturated queue. It gets long, because a refused client must then connect elsewhere.
+/// How long a query or a handshake may wait in a saturated queue. It gets long, because a refused client must then connect elsewhere.
 pub const QUERY_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// How often a saturated queue looks for what has waited too long.

@@ -1,6 +1,6 @@
 //! Time is an argument here, so nothing depends on the machine's speed.
 
-use super::{Class::*, *};
+use super::{super::policy::WAIT_MAX, Class::*, *};
 use std::{iter, mem};
 
 const QUERY: Duration = Duration::from_micros(100);
@@ -107,8 +107,8 @@ fn only_a_saturated_queue_sheds_and_never_a_write() {
     let _places = classes.map(|class| queue.push(ONE, class, class.wait_max(), class, start));
     assert_eq!(queue.shed(start + 100 * WAIT_MAX), [], "a pause of the machine is no overload");
     queue.charge(ONE, 2 * SATURATION);
-    assert_eq!(queue.shed(start + 2 * WAIT_MAX), [NewConnection]);
-    assert_eq!(queue.shed(start + 100 * WAIT_MAX), [Blocks, Query]);
+    assert_eq!(queue.shed(start + 2 * WAIT_MAX), [], "a reset would cost the link more than a wait does");
+    assert_eq!(queue.shed(start + 100 * WAIT_MAX), [Blocks, Query, NewConnection]);
     assert_eq!(drain(&queue, start), [Write]);
     add(&queue, ONE, Query, Query, start);
     assert!(!queue.is_saturated(start), "the overload ended when the queue drained");

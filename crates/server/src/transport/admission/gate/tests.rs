@@ -47,7 +47,7 @@ impl Simulation {
         for _ in 0..seconds * 1000 {
             self.now += MS;
             self.queue_s = (self.queue_s - MS.as_secs_f64()).max(0.0);
-            self.gate.step(self.now);
+            self.gate.step(Duration::default, self.now);
             let is_shut = self.gate.is_shut(self.now);
             for _ in 0..(attempts_per_s / 1000.0 + self.random.random::<f64>()) as u32 {
                 let distance = self.random.random_range(self.distances.clone()) * MS;
@@ -115,7 +115,7 @@ fn one_large_block_holds_back_nobody() {
     let mut simulation = Simulation::new(50..51);
     simulation.run(500.0, 5);
     *simulation.own_delay.lock() = Duration::from_secs(3600);
-    (1..STANDING_STEPS as u32).for_each(|step| simulation.gate.step(simulation.now + step * STEP));
+    (1..STANDING_STEPS as u32).for_each(|step| simulation.gate.step(Duration::default, simulation.now + step * STEP));
     assert!(!simulation.gate.is_throttling());
 }
 

@@ -131,7 +131,7 @@ async fn pending_connections_that_wait_in_vain_leave_fewer_places_until_as_many_
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let pending_connections = PendingConnections::new(ENOUGH);
     let crowd = |size: usize| Vec::from_iter((0..size as u32).map(|n| pending_connections.count(AddressPrefix::V4(n))));
-    crowd(ENOUGH).into_iter().for_each(|pending_connection| pending_connection.end_wait(false));
+    crowd(ENOUGH).into_iter().for_each(|pending_connection| pending_connection.end_wait(false, true));
     let _waiting = crowd(PENDING_CONNECTIONS_MIN);
     let _queued = connect(local(2), &listener).unwrap();
     let accepted = run_until_paused(&mut listener, &pending_connections, false).await;
@@ -142,7 +142,7 @@ async fn pending_connections_that_wait_in_vain_leave_fewer_places_until_as_many_
         "a few visitors are no flooders"
     );
 
-    crowd(ENOUGH).into_iter().for_each(|pending_connection| pending_connection.end_wait(true));
+    crowd(ENOUGH).into_iter().for_each(|pending_connection| pending_connection.end_wait(true, false));
     assert!(has_room(&mut listener, &pending_connections) && !pending_connections.are_short_of_places());
 }
 
