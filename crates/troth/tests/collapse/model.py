@@ -78,7 +78,7 @@ def options():
     add("--bench", default="", help="further options for `troth bench`")
     add("--keep", type=Path, help="a folder for the logs and figures")
     if parser.parse_args().scenario == "machines":
-        parser.set_defaults(phases="20,6,150,10,20", ledger=500_000, cache=16, fixed_weight=0.04, short=1.0)
+        parser.set_defaults(phases="20,6,150,10,20", ledger=500_000, cache=16, fixed_weight=0.04, short=0.8)
     args = parser.parse_args()
     args.scenario = "faults" if args.scenario == "machines" else args.scenario
     args.queries = args.queries or (1400 if args.scenario == "laggard" else 2000)

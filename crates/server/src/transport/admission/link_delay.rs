@@ -14,6 +14,10 @@ use super::address_prefix::AddressPrefix;
 const WINDOW: Duration = Duration::from_millis(150);
 const ADDRESSES_MIN: usize = 6;
 const HANDSHAKES_MAX: usize = 256;
+/// Only a crowd shows what is usual. A few callers, such as peers and publishers, may all be much nearer than visitors are.
+const CROWD_WINDOW: Duration = Duration::from_millis(400);
+/// Until it has learned from so many estimates, it reports no delay.
+const WEIGHT_MIN: f64 = 40.0;
 /// The usual round trip is the mean over about this time.
 const MEMORY_S: f64 = 60.0;
 /// A delay that outlasts all that the gate can do is no queue: the visitors are further away. It becomes usual at this pace.
@@ -23,7 +27,7 @@ const USUAL_MAX_S: f64 = 0.5;
 const SHORTFALL_MAX_S: f64 = 0.1;
 /// The quickest handshake varies by chance. So many times its mean shortfall from the usual is no sign of a queue.
 const NOISE_SHORTFALLS: f64 = 6.0;
-/// A queue that still stood would let another handshake end within this time, and twice its own round trip.
+/// A queue that still stood would let another handshake end within this time, and four times its own round trip.
 const SILENCE: Duration = Duration::from_secs(2);
 
 /// What the gate is doing.
@@ -71,14 +75,18 @@ impl LinkDelay {
         let Some(newest) = self.recent.back().filter(|_| self.recent.len() >= ADDRESSES_MIN) else {
             return Duration::ZERO;
         };
-        if now - newest.at > SILENCE + 2 * newest.round_trip {
+        if now - newest.at > SILENCE + 4 * newest.round_trip {
             self.recent.clear();
             return Duration::ZERO;
         }
         let quickest_s =
             self.recent.iter().map(|handshake| handshake.round_trip).min().unwrap_or_default().as_secs_f64();
-        if newest.at > self.learned_at {
+        let is_crowd = restraint != Restraint::None || newest.at - self.recent[0].at < CROWD_WINDOW;
+        if newest.at > self.learned_at && is_crowd {
             self.learn(quickest_s, restraint, now);
+        }
+        if self.weight < WEIGHT_MIN {
+            return Duration::ZERO;
         }
         Duration::from_secs_f64((quickest_s - self.usual_s - NOISE_SHORTFALLS * self.shortfall_s).max(0.0))
     }
@@ -89,7 +97,7 @@ impl LinkDelay {
         let excess_s = quickest_s - self.usual_s;
         match restraint {
             Restraint::Some if excess_s > 0.0 => {}
-            Restraint::Utmost if excess_s > 0.0 => self.usual_s += excess_s.min(DRIFT_PER_S * elapsed_s),
+            Restraint::Utmost if excess_s > 0.0 => self.usual_s += excess_s.min(DRIFT_PER_S * elapsed_s.min(1.0)),
             _ => {
                 self.weight = self.weight * (-elapsed_s / MEMORY_S).exp() + 1.0;
                 self.usual_s += excess_s / self.weight;

@@ -104,9 +104,9 @@ fn it_opens_in_every_period_however_far_behind_the_server_is() {
     assert_eq!(simulation.run(2.0, 20).admitted_share, 1.0, "a few clients are not held back");
     simulation.run(500.0, 5);
     let behind = simulation.run(500.0, 60);
-    assert!((0.03..0.1).contains(&behind.admitted_share) && behind.longest_shut < PERIOD, "{behind:?}");
+    assert!((0.015..0.05).contains(&behind.admitted_share) && behind.longest_shut < PERIOD, "{behind:?}");
     *simulation.own_delay.lock() = Duration::ZERO;
-    simulation.run(500.0, 4);
+    simulation.run(500.0, 5);
     assert_eq!(simulation.run(500.0, 5).admitted_share, 1.0);
 }
 
@@ -132,6 +132,14 @@ fn it_does_not_stick_when_the_crowd_leaves_or_only_far_clients_remain() {
     simulation.run(0.1 * CAPACITY, 60);
     let far = simulation.run(0.1 * CAPACITY, 10);
     assert_eq!(far.admitted_share, 1.0, "{far:?}");
+}
+
+#[test]
+fn a_crowd_that_follows_a_few_near_callers_is_no_queue() {
+    let mut simulation = Simulation::new(1..2);
+    simulation.run(3.0, 600);
+    simulation.distances = 80..81;
+    assert_eq!(simulation.run(0.4 * CAPACITY, 20).admitted_share, 1.0);
 }
 
 #[test]
