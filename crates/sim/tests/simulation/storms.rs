@@ -276,3 +276,11 @@ impl FormatTime for SimulatedTime {
 pub fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} must be a number")))
 }
+
+/// A disk is put right just as lying witnesses end the wait.
+#[test]
+fn an_answer_from_a_disk_that_has_been_put_right_since_ends_no_wait() {
+    for (seed, servers) in [(7_300_330, 5), (7_300_836, 5), (7_300_704, 7)] {
+        storm_with_listed_witnesses(seed, servers, outage(seed));
+    }
+}

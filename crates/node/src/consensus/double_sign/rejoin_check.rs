@@ -116,7 +116,9 @@ pub struct RejoinCheck {
     answers: BTreeMap<Participant, Answer>,
     /// The best standing that each peer has claimed.
     standings: Standings,
-    /// The highest certified view in the answers that made those claims, and the newest final one.
+    /// The claims in the answers to questions that it has asked since the witnesses released it. See [`Self::asks_after_release`].
+    since_release: Option<Standings>,
+    /// The highest certified view in the answers that made those claims or came during its wait, and the newest final one.
     first_highest_view: u64,
     first_final_view: u64,
     highest_view: u64,
@@ -210,6 +212,7 @@ impl RejoinCheck {
             vouched_view: None,
             answers: BTreeMap::new(),
             standings: Standings::new(),
+            since_release: None,
             first_highest_view: 0,
             first_final_view: 0,
             highest_view: 0,
@@ -245,13 +248,32 @@ impl RejoinCheck {
     }
 
     /// Notes how the listed witnesses stand now.
-    pub fn note_release(&mut self, release: Option<Release>) {
+    pub fn note_release(&mut self, release: Option<Release>, now: SystemTime) {
         self.rule = self.rule.with(release);
+        if self.wait_by(self.rule, &self.standings).is_some() {
+            self.since_release = None;
+        }
+        if !self.knows_its_past() {
+            let is_fresh = |peer: &Participant| self.answers.get(peer).is_some_and(|it| now < it.time + ANSWER_LIFE);
+            self.since_release.iter_mut().for_each(|standings| standings.retain(|peer, _| is_fresh(peer)));
+        }
+    }
+
+    /// Returns true once a release has made the answers so far enough. The caller must then ignore all answers to earlier
+    /// questions. A wait can last for days, and a disk that was put right meanwhile must not count by what its old copy said.
+    pub fn asks_after_release(&mut self) -> bool {
+        let is_due = self.since_release.is_none()
+            && !self.knows_its_past()
+            && self.wait_by(self.rule, &self.standings).is_none();
+        if is_due {
+            self.since_release = Some(Standings::new());
+        }
+        is_due
     }
 
     /// Whether only the witnesses' release ends its wait for answers.
     pub fn is_released(&self) -> bool {
-        self.knows_its_past() && self.wait_by(self.rule.with(None)).is_some()
+        self.knows_its_past() && self.wait_by(self.rule.with(None), &self.standings).is_some()
     }
 
     pub fn note_recorded_view(&mut self, view: u64) {
@@ -316,7 +338,7 @@ impl RejoinCheck {
         time: SystemTime,
         random: &mut impl CryptoRng,
     ) {
-        let before = self.highest_view;
+        let (before, was_waiting) = (self.highest_view, !self.knows_its_past());
         self.weigh(last_votes, random);
         self.note_final_view(time);
         self.unheard.remove(&(peer.get() as u16));
@@ -325,7 +347,11 @@ impl RejoinCheck {
         if has_risen {
             self.standings.insert(peer, standing);
         }
-        if is_first || has_risen && self.is_suspect() {
+        if let Some(standings) = self.since_release.as_mut().filter(|_| was_waiting) {
+            standings.insert(peer, standing);
+        }
+        // A higher M is always safe. It stands once the wait is over, so that a moving chain can pass it.
+        if was_waiting || is_first || has_risen && self.is_suspect() {
             (self.first_highest_view, self.first_final_view) = (self.highest_view, view_of(self.finalized()));
         }
         if self.highest_view > before || is_first && self.answers.len() <= self.answers_needed() {
@@ -385,6 +411,7 @@ impl RejoinCheck {
             );
             // The peers are counted again, so that M is from their answers.
             (self.disk.record, self.standings, self.announced) = (VoteRecord::Doubtful, Standings::new(), None);
+            self.since_release = None;
         }
         is_replaced
     }
@@ -426,7 +453,7 @@ impl RejoinCheck {
     pub fn begins_again(&mut self) -> bool {
         let begins = self.is_in_doubt() && self.has_announced() && self.counted_after != self.announced;
         if begins {
-            (self.counted_after, self.standings) = (self.announced, Standings::new());
+            (self.counted_after, self.standings, self.since_release) = (self.announced, Standings::new(), None);
             self.first_highest_view = self.highest_view;
         }
         begins
@@ -449,11 +476,12 @@ impl RejoinCheck {
     }
 
     fn wait_for_answers(&self) -> Option<Wait> {
-        self.wait_by(self.rule)
+        let is_released = self.since_release.as_ref().is_some_and(|peers| self.wait_by(self.rule, peers).is_none());
+        self.wait_by(self.rule.with(None), &self.standings).filter(|_| !is_released)
     }
 
-    fn wait_by(&self, rule: RestartRule) -> Option<Wait> {
-        rule.wait(Standing::of_disk(self.restore().is_none()), &self.standings).filter(|_| self.is_suspect())
+    fn wait_by(&self, rule: RestartRule, peers: &Standings) -> Option<Wait> {
+        rule.wait(Standing::of_disk(self.restore().is_none()), peers).filter(|_| self.is_suspect())
     }
 
     fn wait_for_holders(&self) -> Option<Wait> {

@@ -129,12 +129,12 @@ impl Rejoining {
     ) -> Vec<Effect> {
         let Progress { now, logged_view, executed, is_fence_open } = progress;
         let mut effects = Vec::new();
-        self.check.note_release(release);
+        self.check.note_release(release, now);
         if is_fence_open && let Some(incarnation) = self.check.incarnation() {
             effects.push(Effect::RecordIncarnation(incarnation.0));
             effects.extend(self.check.is_announcing().then_some(Effect::Broadcast(Message::Incarnation(incarnation))));
         }
-        if self.check.begins_again() {
+        if self.check.begins_again() || self.check.asks_after_release() {
             self.nonce = random.random();
         }
         let verdict = self.weigh_veto(progress, veto);
