@@ -9,6 +9,11 @@
 //! A history that was given up has genuine certificates too. Dates rise with height within one history, so a header that is
 //! dated before the validator's newest block is no evidence. Neither is one from before a restart that operators have declared.
 //!
+//! The validator's own history may be the one that was given up, and its views and dates then prove nothing. So a restart header
+//! of its epoch is evidence until it has executed one itself, and no finalization ends that veto. So is a restart header that ends
+//! an earlier epoch in another way than its own chain does, if over f of today's validators have signed it. Retired keys could
+//! have signed any other. Where both chains have restarted since, only their dates can order them.
+//!
 //! A validator records the date of a declared restart as it begins a second history, or takes it from f + 1 peers. It
 //! then also ignores headers that are dated over a minute after its start, since the restart may have been made to
 //! escape wrong dates.
@@ -24,10 +29,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use troth_model::{Header, Malformed, Timestamp, wire};
+use troth_model::{EpochProof, Header, History, Malformed, Timestamp, wire};
 use troth_verify::Validators;
 
-use crate::release::Testimonies;
+use crate::{Epoch, release::Testimonies};
 
 /// How long a suspect listens for witnesses if the chain needs it. A witness calls twice a second while the chain is halted.
 pub const LISTENING_TIME: Duration = Duration::from_secs(5);
@@ -56,8 +61,11 @@ pub struct VetoRecord {
 pub struct Reached {
     /// The view of the newest block that it knows to be final.
     pub view: u64,
-    /// The date of the newest block that it has executed.
+    /// The view of the newest block that it has executed, and that block's date.
+    pub executed_view: u64,
     pub time: Timestamp,
+    /// Whether that block is a naming block.
+    pub is_restart: bool,
 }
 
 /// What a validator that has just started knows of itself and its peers.
@@ -87,11 +95,12 @@ pub struct Objection {
 
 /// The veto of one validator in one epoch.
 pub struct Veto {
-    epoch: u64,
+    /// The proofs of the earlier epochs, in order.
+    ended: Arc<[Arc<EpochProof>]>,
     faults: usize,
     /// By the wall clock.
     started_at: Timestamp,
-    /// The one with the latest date.
+    /// The one of the highest [rank](Evidence::rank).
     objection: Option<Objection>,
     restarted_at: Option<Timestamp>,
     /// What each peer has said of that.
@@ -104,8 +113,7 @@ pub struct Veto {
 #[derive(Clone, Default)]
 pub struct SharedVeto(Arc<Mutex<Option<EpochVeto>>>);
 
-/// A veto, and the signers of its epoch's certificates.
-type EpochVeto = (Veto, Arc<Validators>);
+type EpochVeto = (Veto, Epoch);
 
 impl Evidence {
     /// A header, and a signature for each of several hundred validators.
@@ -113,13 +121,10 @@ impl Evidence {
     /// With this, a record fits into a message between validators.
     pub const NAME_BYTES_MAX: usize = 100;
 
-    fn is_beyond(&self, reached: Reached) -> bool {
-        self.header.view > reached.view && self.header.time > reached.time
-    }
-
-    /// Of two witnesses with one header, a mirror is of more use to an operator.
-    fn rank(&self) -> (Timestamp, bool) {
-        (self.header.time, self.mirror.is_some())
+    /// A restart outlasts every header of the history that it gave up. Of two witnesses with one header, a mirror is of more use
+    /// to an operator.
+    fn rank(&self) -> (bool, Timestamp, bool) {
+        (self.header.is_restart(), self.header.time, self.mirror.is_some())
     }
 }
 
@@ -130,9 +135,9 @@ impl VetoRecord {
 }
 
 impl Veto {
-    pub fn new(epoch: u64, faults: usize, started_at: Timestamp) -> Self {
+    pub fn new(ended: Vec<Arc<EpochProof>>, faults: usize, started_at: Timestamp) -> Self {
         Self {
-            epoch,
+            ended: ended.into(),
             faults,
             started_at,
             objection: None,
@@ -142,13 +147,30 @@ impl Veto {
         }
     }
 
+    fn epoch(&self) -> u64 {
+        self.ended.len() as u64
+    }
+
+    /// Whether a validator that has come so far lacks the block of `header`, and has not given that up.
+    fn lacks(&self, header: &Header, reached: Reached) -> bool {
+        let is_later = header.time > reached.time;
+        if header.epoch >= self.epoch() {
+            // A later block of a view that it has executed is of a second history that has no name, as under rules 3.
+            let is_unknown = header.view > reached.view || header.view <= reached.executed_view;
+            return header.epoch == self.epoch()
+                && (is_later && is_unknown || header.is_restart() && !reached.is_restart);
+        }
+        let since = &self.ended[header.epoch as usize..];
+        let has_restarted = since.iter().any(|proof| proof.header.is_restart());
+        header.is_restart() && (!has_restarted || is_later && header.time <= self.started_at.after(DATE_MARGIN))
+    }
+
     /// Whether `evidence` would count if its certificate were genuine. This is cheap, so it comes before any signature's check.
     fn is_news(&self, evidence: &Evidence, reached: Reached) -> bool {
-        evidence.header.epoch == self.epoch
-            && evidence.mirror.as_ref().is_none_or(|name| name.len() <= Evidence::NAME_BYTES_MAX)
-            && evidence.is_beyond(reached)
+        evidence.mirror.as_ref().is_none_or(|name| name.len() <= Evidence::NAME_BYTES_MAX)
+            && self.lacks(&evidence.header, reached)
             && !self.is_given_up(evidence.header.time)
-            && self.objection.as_ref().is_none_or(|held| held.evidence.rank() < evidence.rank())
+            && self.objection(reached).is_none_or(|held| held.evidence.rank() < evidence.rank())
     }
 
     fn hear(&mut self, objection: Objection, reached: Reached) {
@@ -180,7 +202,7 @@ impl Veto {
 
     /// The objection to a validator that has come so far, if there is one.
     pub fn objection(&self, reached: Reached) -> Option<&Objection> {
-        self.objection.as_ref().filter(|held| held.evidence.is_beyond(reached))
+        self.objection.as_ref().filter(|held| self.lacks(&held.evidence.header, reached))
     }
 
     pub fn record(&self, reached: Reached) -> VetoRecord {
@@ -204,13 +226,13 @@ impl Veto {
 }
 
 impl SharedVeto {
-    pub(crate) fn begin_epoch(&self, veto: Veto, validators: Validators) {
-        *self.0.lock() = Some((veto, validators.into()));
+    pub(crate) fn begin_epoch(&self, veto: Veto, epoch: Epoch) {
+        *self.0.lock() = Some((veto, epoch));
     }
 
     /// The epoch whose certificates it can check.
     pub fn epoch(&self) -> Option<u64> {
-        self.0.lock().as_ref().map(|(veto, _)| veto.epoch)
+        self.0.lock().as_ref().map(|(veto, _)| veto.epoch())
     }
 
     /// Gives `act` the testimonies of listed witnesses, if a validator takes any yet.
@@ -225,12 +247,12 @@ impl SharedVeto {
 
     /// Takes `evidence` from anyone. What is false or of no use is ignored.
     pub fn show(&self, evidence: Evidence, reached: Reached) {
-        let validators = match &*self.0.lock() {
-            Some((veto, validators)) if veto.is_news(&evidence, reached) => validators.clone(),
+        let (ended, own) = match &*self.0.lock() {
+            Some((veto, own)) if veto.is_news(&evidence, reached) => (veto.ended.clone(), own.clone()),
             _ => return,
         };
         // The lock is not held meanwhile, so that strangers cannot hold up the validator's start.
-        if let Ok(signers) = validators.check_certificate(&evidence.header.id(), &evidence.certificate) {
+        if let Some(signers) = signers_of(&evidence, &own, &ended) {
             self.with(|veto| veto.hear(Objection { evidence, signers }, reached));
         }
     }
@@ -240,31 +262,66 @@ impl SharedVeto {
     }
 }
 
+/// Returns the signers' numbers in the `own` epoch, if the certificate is genuine and over f of that epoch's validators are in it.
+fn signers_of(
+    Evidence { header, certificate, .. }: &Evidence,
+    own: &Epoch,
+    ended: &[Arc<EpochProof>],
+) -> Option<Vec<usize>> {
+    let earlier = ended.get(..header.epoch as usize)?;
+    let history = earlier.iter().fold(History::from(own.founding().id()), |history, proof| history.past(&proof.header));
+    let committee = earlier.last().map_or(&own.founding().committee, |proof| &proof.next.committee);
+    let validators = Validators::of(history, header.epoch, committee.clone());
+    let signers = validators.check_certificate(&header.id(), certificate).ok()?;
+    let numbers = signers.into_iter().filter_map(|signer| own.committee().0.binary_search(&committee.0[signer]).ok());
+    Some(Vec::from_iter(numbers)).filter(|numbers| numbers.len() > own.committee().faults())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use troth_model::{Hash, Height};
+    use troth_model::{EpochConfig, Hash, Height};
 
     const STARTED_AT: Timestamp = Timestamp(1_000_000);
     const REBOOTED: Situation = Situation {
-        reached: Reached { view: 10, time: Timestamp(100) },
+        reached: Reached { view: 10, executed_view: 8, time: Timestamp(100), is_restart: false },
         is_suspect: true,
         has_word: false,
         trusted_peers: 0,
         listened: LISTENING_TIME,
     };
 
-    fn show(veto: &mut Veto, epoch: u64, view: u64, time: u64, mirror: Option<&str>) {
+    fn header(epoch: u64, view: u64, time: u64) -> Header {
         let [network, parent, block, state, next_committee] = [Hash::default(); 5];
         let (height, time) = (Height(view), Timestamp(time));
-        let header = Header { network, epoch, height, time, view, leader: 0, parent, block, state, next_committee };
+        Header { network, epoch, height, time, view, leader: 0, parent, block, state, next_committee }
+    }
+
+    fn next_epoch() -> EpochConfig {
+        EpochConfig { rules: 4, number: 1, committee: crate::fixtures::founding().committee }
+    }
+
+    fn restart(epoch: u64, view: u64, time: u64) -> Header {
+        Header { next_committee: History::name_from(Hash::default(), &next_epoch()), ..header(epoch, view, time) }
+    }
+
+    /// The veto of one of four validators in epoch 1.
+    fn after(end: Header) -> Veto {
+        Veto::new(vec![EpochProof { header: end, certificate: Vec::new(), next: next_epoch() }.into()], 1, STARTED_AT)
+    }
+
+    fn show(veto: &mut Veto, epoch: u64, view: u64, time: u64, mirror: Option<&str>) {
+        hear(veto, header(epoch, view, time), mirror);
+    }
+
+    fn hear(veto: &mut Veto, header: Header, mirror: Option<&str>) {
         let evidence = Evidence { header, certificate: Vec::new(), mirror: mirror.map(String::from) };
         veto.hear(Objection { evidence, signers: Vec::new() }, REBOOTED.reached);
     }
 
     /// The veto of one of four validators in epoch 1, which has been shown a header.
     fn shown(epoch: u64, view: u64, time: u64) -> Veto {
-        let mut veto = Veto::new(1, 1, STARTED_AT);
+        let mut veto = after(header(0, 5, 50));
         show(&mut veto, epoch, view, time, None);
         veto
     }
@@ -274,10 +331,42 @@ mod tests {
     }
 
     #[test]
-    fn only_a_later_view_with_a_later_date_in_the_same_epoch_is_a_veto() {
+    fn a_later_view_with_a_later_date_in_the_same_epoch_is_a_veto() {
         assert!(is_vetoed(&shown(1, 11, 101), REBOOTED));
         for (epoch, view, time) in [(1, 10, 101), (1, 99, 100), (0, 99, 999), (2, 99, 999)] {
             assert_eq!(shown(epoch, view, time).verdict(REBOOTED), Verdict::MayVote);
+        }
+    }
+
+    #[test]
+    fn so_is_a_later_date_in_a_view_that_it_has_executed() {
+        assert!(is_vetoed(&shown(1, 8, 101), REBOOTED));
+        assert_eq!(shown(1, 8, 100).verdict(REBOOTED), Verdict::MayVote);
+    }
+
+    #[test]
+    fn a_restart_is_a_veto_whatever_its_view_and_date_until_the_validator_has_executed_one() {
+        let mut veto = after(header(0, 5, 50));
+        hear(&mut veto, restart(1, 9, 60), None);
+        show(&mut veto, 1, 20, 200, None);
+        let later = Reached { view: 99, executed_view: 99, time: Timestamp(999), is_restart: false };
+        assert!(is_vetoed(&veto, Situation { reached: later, ..REBOOTED }));
+        let own = Reached { view: 9, executed_view: 9, time: Timestamp(60), is_restart: true };
+        assert_eq!(veto.verdict(Situation { reached: own, ..REBOOTED }), Verdict::MayVote);
+    }
+
+    #[test]
+    fn so_is_one_of_an_earlier_epoch_unless_the_own_restart_may_be_the_later() {
+        for (end, time, is_veto) in [
+            (header(0, 5, 50), 40, true),
+            (restart(0, 5, 50), 50, false),
+            (restart(0, 5, 50), 100, false),
+            (restart(0, 5, 50), 101, true),
+            (restart(0, 5, 50), 2 * STARTED_AT.0, false),
+        ] {
+            let mut veto = after(end);
+            hear(&mut veto, restart(0, 5, time), None);
+            assert_eq!(is_vetoed(&veto, REBOOTED), is_veto, "{time}");
         }
     }
 
@@ -294,7 +383,7 @@ mod tests {
 
     #[test]
     fn only_a_suspect_without_enough_trusted_peers_listens() {
-        let (veto, just_started) = (Veto::new(1, 1, STARTED_AT), Situation { listened: Duration::ZERO, ..REBOOTED });
+        let (veto, just_started) = (after(header(0, 5, 50)), Situation { listened: Duration::ZERO, ..REBOOTED });
         assert_eq!(veto.verdict(Situation { trusted_peers: 2, ..just_started }), Verdict::Listening);
         assert_eq!(veto.verdict(Situation { trusted_peers: 3, ..just_started }), Verdict::MayVote);
         assert_eq!(veto.verdict(Situation { is_suspect: false, ..just_started }), Verdict::MayVote);

@@ -19,8 +19,10 @@ pub struct VetoContext {
 impl VetoContext {
     /// How far a validator's execution has come.
     pub fn reached(&self) -> Reached {
-        let time = self.states.executed().map(|executed| executed.0.time).unwrap_or_default();
-        Reached { view: self.status.executed_view(), time }
+        let newest = self.states.executed().map(|executed| (executed.0.view, executed.0.time, executed.0.is_restart()));
+        let ((header_view, time, is_restart), view) = (newest.unwrap_or_default(), self.status.executed_view());
+        // The header may be the last of the epoch before, and another block may have been executed since it was read.
+        Reached { view, executed_view: view.min(header_view), time, is_restart }
     }
 
     /// Takes what a witness shows. It may have to check a certificate.

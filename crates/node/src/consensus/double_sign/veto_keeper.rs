@@ -4,7 +4,7 @@ use commonware_codec::RangeCfg;
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::{Participant, sequence::U64};
 use std::time::{Duration, SystemTime};
-use troth_model::{Hash, wire};
+use troth_model::{Hash, Restart, wire};
 
 use super::both_copies;
 use crate::{
@@ -48,8 +48,9 @@ impl Releases {
 impl<R: Runtime> VetoKeeper<R> {
     /// Begins to take evidence for `epoch`, first of all what an earlier start has saved.
     pub async fn open(runtime: R, partition: String, epoch: &Epoch, context: VetoContext) -> Self {
-        let veto = Veto::new(epoch.number(), epoch.committee().faults(), now(&runtime));
-        context.veto.begin_epoch(veto, epoch.validators());
+        let mut ended = context.states.epochs.proofs_after(0);
+        ended.truncate(epoch.number() as usize);
+        context.veto.begin_epoch(Veto::new(ended, epoch.committee().faults(), now(&runtime)), epoch.clone());
         context.status.note_vetoed_at(None);
         let (began, saved) = (runtime.current(), VetoRecord::default());
         let (network, validators) = (epoch.founding().id(), epoch.committee().0.len());
@@ -159,6 +160,14 @@ impl<R: Runtime> VetoKeeper<R> {
 
     fn explain(&self, Objection { evidence: Evidence { header, mirror, .. }, signers }: &Objection) -> String {
         let own = self.context.states.executed().map(|executed| executed.0.height).unwrap_or_default();
+        if let Some(restart) = Restart::by(header) {
+            return format!(
+                "a witness has vetoed this start. It shows that {restart}, and no peer that answers has that history. Disks \
+                 have probably been rolled back to before the restart. Delete nothing. Start one of the validators {signers:?} \
+                 from its newest disk, or rebuild from a mirror's data with `troth disk rebuild`. To give that history up, run \
+                 `troth disk vouch --despite-lost-votes`. See docs/halts.md"
+            );
+        }
         let mirror = match mirror {
             Some(name) => format!("The mirror that calls itself {name:?} says that it has them too"),
             None => "Any mirror that has reached that block has them too".into(),
