@@ -53,6 +53,11 @@ impl Belief {
         Now { wall: unjumped.min(now.wall), ..now }
     }
 
+    /// Believes so much of a jump. The time for which it has been doubted stays.
+    pub(crate) fn concede(&mut self, part: Duration) {
+        self.0.iter_mut().for_each(|then| then.wall = then.wall.after(part));
+    }
+
     pub(crate) fn jump(&self, now: Now) -> Duration {
         now.wall.since(self.steady(now).wall)
     }

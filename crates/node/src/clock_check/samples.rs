@@ -91,6 +91,11 @@ impl Samples {
         if !self.belief.doubts(now) || is_right(self) {
             self.belief = Belief::of(now);
         }
+        // The newest block shows that at least this much of a jump was right. The chain would otherwise wait for its date.
+        let slow_by = self.blocks.newest().since(self.steady(now).wall);
+        if slow_by > 2 * ERROR_MAX {
+            self.belief.concede(slow_by.min(self.belief.jump(now)));
+        }
         let jump = self.belief.jump(now);
         self.counted_jump = self.counted_jump.min(jump);
         if jump > self.counted_jump + ERROR_MAX {
@@ -290,6 +295,16 @@ mod tests {
         assert!(believes_a_jump(&[TRUE, TRUE + DAY, TRUE + DAY], TRUE, 5));
         assert!(believes_a_jump(&[TRUE; 3], TRUE + DAY / 2, 5));
         assert!(!believes_a_jump(&[], TRUE, DAY / 10 - 1) && believes_a_jump(&[], TRUE, DAY / 10));
+    }
+
+    #[test]
+    fn a_jump_is_believed_as_far_as_the_newest_block() {
+        let (mut samples, now) = (hearing(&[TRUE; 3]), at(5, TRUE + 5 + DAY));
+        samples.blocks.note(Timestamp(TRUE + 600_000), Timestamp(0));
+        samples.observe(at(0, TRUE));
+        assert_eq!(samples.steady(at(0, TRUE)).wall, Timestamp(TRUE));
+        samples.observe(now);
+        assert_eq!(samples.steady(now).wall, Timestamp(TRUE + 600_000));
     }
 
     #[test]
