@@ -11,9 +11,7 @@ use std::{
 };
 use tokio::sync::{Mutex, mpsc};
 use troth_database::{Database, State};
-use troth_model::{
-    EpochConfig, EpochProof, Genesis, Header, Height, Restart, Rules, SecretKey, SignedTransaction, Timestamp,
-};
+use troth_model::{EpochConfig, EpochProof, Genesis, Header, Height, Restart, Rules, SecretKey, SignedTransaction};
 use troth_trie::Store;
 
 use crate::{
@@ -26,7 +24,7 @@ use crate::{
     feed::{Feed, Logs},
     gossip::{Batches, Gossip, Pace, Unchecked},
     mempool::{Mempool, backlog_notes::NoteExchange},
-    ordering::{BackPressure, Orderer, RestartCall, Terms},
+    ordering::{BackPressure, Orderer, RestartCall, Terms, Word},
     p2p,
     relay::{Assembly, Relay, SlowAsks, Stock},
     runtime::WallClock,
@@ -155,8 +153,8 @@ impl Server {
     }
 
     /// Has it call for a new history. See [`RestartCall::new`].
-    pub fn call_for_restart(&mut self, since: Timestamp, on_end: impl FnOnce() + Send + 'static) {
-        self.epoch.restart_call = RestartCall::new(since, on_end);
+    pub fn call_for_restart(&mut self, word: Word, on_end: impl FnOnce() + Send + 'static) {
+        self.epoch.restart_call = RestartCall::new(word, on_end);
     }
 
     /// Its number in the epoch in which it starts.
@@ -252,7 +250,11 @@ impl EpochRun {
         let (own, base) = (saved.server(&self.key.public())?, self.consensus_context.epoch.base());
         self.restart_call.begin_epoch(self.consensus_context.epoch.committee(), base.is_restart());
         for proof in self.service.states.epochs.proofs_after(0).iter().filter(|proof| proof.header.is_restart()) {
-            self.restart_call.note_restart(proof.header.time, crate::runtime::now(&runtime));
+            self.restart_call.note_restart(
+                proof.header.next_committee,
+                proof.header.time,
+                crate::runtime::now(&runtime),
+            );
         }
         self.consensus_context.is_row_of_this_epoch =
             self.header != base && own.as_ref().is_some_and(|own| own.announced_at >= Some(base.time.int() / 1000));

@@ -46,7 +46,7 @@ use std::{
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
 };
-use troth_model::{Network, SecretKey};
+use troth_model::{Hash, Network, SecretKey};
 
 use crate::{
     Error,
@@ -110,12 +110,13 @@ pub fn vouch(dir: &Path) -> Result<(), Error> {
 }
 
 /// The same, but it sits out no round, and so can take part in a second history. That holds until its next vote.
-pub fn allow_second_history(dir: &Path, _: &Claim, awaited: Awaited) -> Result<(), Error> {
+/// None of the `known` histories can be that one.
+pub fn allow_second_history(dir: &Path, _: &Claim, awaited: Awaited, known: &[Hash]) -> Result<(), Error> {
     give_word(dir, |voted| {
         voted.awaited = awaited;
         voted.vouch(true)
     })?;
-    restart_call::make(dir)
+    restart_call::make(dir, known)
 }
 
 fn give_word(dir: &Path, write: impl FnOnce(&mut VoteRecordFolder) -> io::Result<()>) -> Result<(), Error> {
@@ -381,7 +382,9 @@ impl VoteRecordFolder {
     pub fn record(&mut self, vote: Step) -> io::Result<()> {
         let promise = Some(self.last_promise()).filter(|&promise| promise > vote).unwrap_or_default();
         self.write(vote, promise, false)?;
-        self.has_voted = true;
+        if !std::mem::replace(&mut self.has_voted, true) {
+            restart_call::forget_lapsed(self.dir())?;
+        }
         self.update_copy()
     }
 
@@ -512,7 +515,7 @@ impl VoteRecordFolder {
     }
 
     fn vouch(&mut self, despite_lost_votes: bool) -> io::Result<()> {
-        if self.allows_second_history() && !despite_lost_votes {
+        if !despite_lost_votes && (self.allows_second_history() || restart_call::has_lapsed(self.dir())?) {
             return Err(io::Error::other(
                 "`--despite-lost-votes` has erased the record of this server's votes. To take that back, run `troth disk \
                  restored` first",
@@ -562,6 +565,7 @@ impl VoteRecordFolder {
         if self.allows_second_history() {
             // That word has erased the record, so without a doubt the disk would pass for whole.
             self.record_doubt()?;
+            restart_call::let_lapse(self.dir())?;
         }
         self.remove_bounds()?;
         self.entries.retain(|entry| entry.bound.is_none());
@@ -573,6 +577,11 @@ impl VoteRecordFolder {
         self.bound_token.erase()?;
         self.entries.iter().filter(|entry| entry.bound.is_some()).try_for_each(|entry| remove(&entry.path))?;
         self.create().and_then(|()| sync(&self.path))
+    }
+
+    /// The server's folder.
+    fn dir(&self) -> &Path {
+        self.path.parent().expect("it is in that folder")
     }
 
     fn read(dir: &Path) -> io::Result<Self> {

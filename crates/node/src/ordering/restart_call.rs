@@ -16,18 +16,26 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
-use troth_model::{Committee, Timestamp};
+use troth_model::{Committee, Hash, Timestamp};
 
 /// It lasts from one epoch to the next, since the newest data among the validators may be of a later one. Its clones share it.
 #[derive(Clone, Default)]
 pub struct RestartCall(Arc<Mutex<Call>>);
 
+/// When an operator allowed a restart.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Word {
+    /// By the clock that dates blocks.
+    pub since: Timestamp,
+    /// The names of the histories that the folder knew of then.
+    pub known: Vec<Hash>,
+}
+
 #[derive(Default)]
 struct Call {
     /// Present while this validator calls on its operator's word. It is run when that ends.
     own: Option<Box<dyn FnOnce() + Send>>,
-    /// When that word was given.
-    since: Timestamp,
+    word: Word,
     validators: usize,
     faults: usize,
     /// The leaders whose last proposal was a naming block, since the last ordinary block became final.
@@ -39,16 +47,19 @@ struct Call {
 }
 
 impl RestartCall {
-    /// Calls for a restart on a word that was given at `since`, and runs `on_end` once one has happened or has proved needless.
-    pub fn new(since: Timestamp, on_end: impl FnOnce() + Send + 'static) -> Self {
-        Self(Arc::new(Mutex::new(Call { own: Some(Box::new(on_end)), since, ..Call::default() })))
+    /// Calls for a restart on an operator's `word`, and runs `on_end` once one has happened or has proved needless.
+    pub fn new(word: Word, on_end: impl FnOnce() + Send + 'static) -> Self {
+        Self(Arc::new(Mutex::new(Call { own: Some(Box::new(on_end)), word, ..Call::default() })))
     }
 
-    /// Ends the call if the restart that is dated `time` came after the word. Otherwise a validator that starts late, or has
-    /// crashed, would call for one more, and f liars could join it. A date in the future says nothing of the order.
-    pub fn note_restart(&self, time: Timestamp, now: Timestamp) {
+    /// Ends the call if the restart that began the history `name` at this `time` came after the word. Otherwise a validator that
+    /// starts late, or has crashed, would call for one more, and f liars could join it.
+    ///
+    /// A restart that the folder knew of came before the word, whatever its date. But so may one that only a peer's newer backup
+    /// holds, so the date must fit too. A date in the future says nothing of the order.
+    pub fn note_restart(&self, name: Hash, time: Timestamp, now: Timestamp) {
         let mut call = self.0.lock();
-        if (call.since..=now).contains(&time) {
+        if !call.word.known.contains(&name) && (call.word.since..=now).contains(&time) {
             call.end();
         }
     }
@@ -60,7 +71,7 @@ impl RestartCall {
             call.end();
         }
         let (validators, faults) = (committee.0.len(), committee.faults());
-        *call = Call { own: call.own.take(), since: call.since, validators, faults, ..Call::default() };
+        *call = Call { own: call.own.take(), word: call.word.clone(), validators, faults, ..Call::default() };
     }
 
     /// Whether this validator proposes and welcomes naming blocks, and no others.
@@ -137,7 +148,7 @@ mod tests {
                 let start = |number| match role(number) {
                     0 => None,
                     1 => Some(among(validators, RestartCall::default())),
-                    _ => Some(among(validators, RestartCall::new(Timestamp(0), || ()))),
+                    _ => Some(among(validators, RestartCall::new(Word::default(), || ()))),
                 };
                 let calls = Vec::from_iter((0..validators).map(start));
                 let running = || calls.iter().flatten();
@@ -159,7 +170,7 @@ mod tests {
     #[test]
     fn a_restart_that_it_has_taken_part_in_answers_a_call() {
         let committee = Committee(vec![PublicKey([0; 32]); 4]);
-        let call = among(4, RestartCall::new(Timestamp(0), || ()));
+        let call = among(4, RestartCall::new(Word::default(), || ()));
         call.begin_epoch(&committee, true);
         assert!(call.is_on());
         call.note_proposal(1, 1, true);
@@ -171,10 +182,11 @@ mod tests {
     }
 
     #[test]
-    fn so_does_one_that_is_dated_between_the_word_and_the_present() {
-        for (time, is_answered) in [(9, false), (15, true), (21, false)] {
-            let call = among(4, RestartCall::new(Timestamp(10), || ()));
-            call.note_restart(Timestamp(time), Timestamp(20));
+    fn so_does_an_unknown_one_that_is_dated_between_the_word_and_the_present() {
+        let [known, new] = [Hash([1; 32]), Hash([2; 32])];
+        for (name, time, is_answered) in [(new, 9, false), (new, 15, true), (new, 21, false), (known, 15, false)] {
+            let call = among(4, RestartCall::new(Word { since: Timestamp(10), known: vec![known] }, || ()));
+            call.note_restart(name, Timestamp(time), Timestamp(20));
             assert_eq!(call.is_on(), !is_answered);
         }
     }

@@ -4,7 +4,7 @@
 //! later writes. The validator therefore waits for every other, except those that its operator has named.
 
 use std::path::Path;
-use troth_model::PublicKey;
+use troth_model::{EpochProof, Hash, PublicKey, Restart};
 
 use crate::{
     Error,
@@ -24,6 +24,16 @@ pub fn allow_second_history(dir: &Path, without: &[PublicKey]) -> Result<KnownVa
     let network = Folder::read(dir)?.network;
     let claim = Claim::take(dir)?;
     let trust = Roster::open(dir, &network)?.trust();
-    vote_record::allow_second_history(dir, &claim, Awaited::AllBut(without.into()))?;
+    vote_record::allow_second_history(
+        dir,
+        &claim,
+        Awaited::AllBut(without.into()),
+        &names_of_histories(trust.proofs()),
+    )?;
     Ok(KnownValidators { epoch: trust.epoch(), count: trust.committee().0.len() })
+}
+
+/// The histories that the restarts among `proofs` have begun.
+pub(super) fn names_of_histories(proofs: &[EpochProof]) -> Vec<Hash> {
+    proofs.iter().filter_map(|proof| Some(Restart::by(&proof.header)?.history)).collect()
 }

@@ -2,27 +2,33 @@
 //!
 //! The operator's word itself is used up by the first vote, which may come long before the naming block is final. This file outlasts
 //! that vote and any crash, so that the validators never go on from old data under the old name.
+//!
+//! Its first line is the machine's time in milliseconds. Each further line names a history that the folder knew of then.
+//!
+//! A word that lapses before any vote, as at a reboot, takes the call with it. The file then stays under another name until the
+//! next vote, since the word has erased the record, and a plain vouching must not pass that off as whole.
 
 use std::{
     fs,
-    io::{ErrorKind, Write},
+    io::{self, ErrorKind, Write},
     path::Path,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use troth_model::Timestamp;
-use troth_node::Server;
+use troth_model::{Hash, Timestamp};
+use troth_node::{Server, Timing, ordering::Word};
 
 use crate::{
     Error,
-    folder::{RESTART, cannot, exists, sync},
+    folder::{LAPSED_RESTART, RESTART, cannot, exists, sync},
 };
 
-pub(super) fn make(dir: &Path) -> Result<(), Error> {
+pub(super) fn make(dir: &Path, known: &[Hash]) -> Result<(), Error> {
     let path = dir.join(RESTART);
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
     let write = || {
         let mut file = fs::File::create(&path)?;
-        writeln!(file, "{now}")?;
+        let names = String::from_iter(known.iter().map(|name| format!("{name}\n")));
+        file.write_all(format!("{now}\n{names}").as_bytes())?;
         file.sync_all()
     };
     write().map_err(cannot("write", &path))?;
@@ -30,23 +36,58 @@ pub(super) fn make(dir: &Path) -> Result<(), Error> {
 }
 
 pub(super) fn withdraw(dir: &Path) -> Result<(), Error> {
-    let path = dir.join(RESTART);
-    match fs::remove_file(&path) {
+    [RESTART, LAPSED_RESTART].into_iter().try_for_each(|name| {
+        let path = dir.join(name);
+        sync_change(dir, fs::remove_file(&path)).map_err(cannot("remove", &path))
+    })
+}
+
+pub(super) fn let_lapse(dir: &Path) -> io::Result<()> {
+    sync_change(dir, fs::rename(dir.join(RESTART), dir.join(LAPSED_RESTART)))
+}
+
+pub(super) fn has_lapsed(dir: &Path) -> io::Result<bool> {
+    dir.join(LAPSED_RESTART).try_exists()
+}
+
+pub(super) fn forget_lapsed(dir: &Path) -> io::Result<()> {
+    if has_lapsed(dir)? { sync_change(dir, fs::remove_file(dir.join(LAPSED_RESTART))) } else { Ok(()) }
+}
+
+/// Makes a change to a file in `dir` durable, unless there was no such file.
+fn sync_change(dir: &Path, changed: io::Result<()>) -> io::Result<()> {
+    match changed {
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed.map_err(cannot("remove", &path)).and_then(|()| sync(dir)),
+        changed => changed.and_then(|()| fs::File::open(dir)?.sync_all()),
     }
 }
 
 /// Has `server` call for a new history, if its folder `dir` says so.
-pub fn pass_to(server: &mut Server, dir: &Path) -> Result<(), Error> {
+pub fn pass_to(server: &mut Server, dir: &Path, timing: &Timing) -> Result<(), Error> {
     let path = dir.join(RESTART);
     if exists(&path)? {
         // Without a date, only a restart that it takes part in answers the call.
-        let since = fs::read_to_string(&path).ok().and_then(|text| text.strip_suffix('\n')?.parse().ok());
+        let ahead = Duration::from_secs(timing.clock_ahead_s.into());
+        let word = fs::read_to_string(&path).ok().and_then(|text| parse(&text, ahead));
         let dir = dir.to_owned();
-        server.call_for_restart(Timestamp(since.unwrap_or(u64::MAX)), move || {
+        server.call_for_restart(word.unwrap_or(Word { since: Timestamp(u64::MAX), known: Vec::new() }), move || {
             withdraw(&dir).unwrap_or_else(|failure| tracing::warn!("{failure}"))
         });
     }
     Ok(())
+}
+
+/// Blocks are dated `ahead` of the machine's time.
+fn parse(text: &str, ahead: Duration) -> Option<Word> {
+    let mut lines = text.strip_suffix('\n')?.split('\n');
+    let since = Timestamp(lines.next()?.parse().ok()?).after(ahead);
+    Some(Word { since, known: lines.map(|name| name.parse().ok()).collect::<Option<_>>()? })
+}
+
+#[test]
+fn a_word_is_dated_as_blocks_are_and_an_older_file_names_no_history() {
+    let (ahead, name) = (Duration::from_secs(5), Hash([7; 32]));
+    assert_eq!(parse("1000\n", ahead), Some(Word { since: Timestamp(6000), known: Vec::new() }));
+    assert_eq!(parse(&format!("1000\n{name}\n"), ahead), Some(Word { since: Timestamp(6000), known: vec![name] }));
+    assert!(["", "10", "1000\n07\n"].iter().all(|torn| parse(torn, ahead).is_none()));
 }

@@ -350,3 +350,22 @@ fn a_validator_that_comes_late_to_a_restart_calls_for_no_other() {
     site.sql_with(&["--home", "new"], &payment(2, 1, 7, 5)).expect("committed");
     assert_eq!(listing(&site)["history"], name);
 }
+
+#[test]
+fn a_second_restart_gets_its_own_name_although_the_networks_time_is_ahead() {
+    let (mut site, from) = with_a_backup(4);
+    (0..4).for_each(|server| site.set(server, "clock_ahead_s", 31_536_000));
+    let first = restart(&mut site, 4, from);
+    tell_all(&site);
+    let taken = succeed(&site, "backup take later --network net/network.json");
+    shell(&site, "rm -r backup; mv later backup");
+    site.kill(0..4);
+    for server in 0..4 {
+        shell(&site, &format!("rm -r net/server-{server}/data"));
+        succeed(&site, &format!("backup restore --lose-later-writes backup net/server-{server}"));
+        site.serve(server);
+    }
+    (0..4).for_each(|server| until_ready(&site, server));
+    wait_for_blocks(&site, 8);
+    assert_ne!(listing(&site)["history"], first, "{taken}");
+}

@@ -9,10 +9,12 @@ use commonware_codec::Decode;
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 use troth_client::SignatureCache;
 use troth_model::{EpochProof, Header, Height, Network, wire};
 use troth_trie::StoreError;
+use troth_verify::TrustAnchor;
 
 use super::BackupError;
 use crate::{Error, folder::cannot, recovery::state_sync::sync};
@@ -42,6 +44,8 @@ pub struct Proof {
 
 /// Where a validator begins after a backup.
 pub struct Start {
+    /// The epochs that the backup and the network's file prove.
+    pub trust: Arc<TrustAnchor>,
     pub epoch: Epoch,
     /// `None` if the epoch has had no block yet.
     pub block: Option<Block>,
@@ -107,12 +111,12 @@ impl Proof {
 
         let next = Epoch::of(&trust, anchor.header.epoch + 1);
         if next.base() == anchor.header {
-            return Ok(Start { epoch: next, block: None });
+            return Ok(Start { epoch: next, block: None, trust });
         }
         let epoch = Epoch::of(&trust, anchor.header.epoch);
         let block = Block::decode_cfg(Bytes::copy_from_slice(&self.block), &epoch.chain()?).ok();
         match block.filter(|block| block.head().hash() == anchor.header.block && anchor.is_final(&epoch)) {
-            Some(block) => Ok(Start { epoch, block: Some(block) }),
+            Some(block) => Ok(Start { epoch, block: Some(block), trust }),
             None => Err(BackupError::damaged("it lacks the final block that its header names")),
         }
     }

@@ -17,6 +17,7 @@ use crate::{
     membership::roster::Roster,
     recovery::{
         block_log,
+        second_history::names_of_histories,
         state_sync::{ExecutedRecord, download::SAVE_EVERY, rebuild},
     },
     settings::Folder,
@@ -31,10 +32,11 @@ const CLOCK_ERROR_MAX: Duration = Duration::from_secs(5);
 /// The validator then votes only once its peers have shown that it cannot vote twice. With `loses_later_writes` it takes part in a
 /// second history from the backup's height instead.
 pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report) -> Result<Contents, Error> {
-    let contents = rebuild::make_data(dir, from, |work, network, seat_in, limits| {
+    let (contents, histories) = rebuild::make_data(dir, from, |work, network, seat_in, limits| {
         let backup = Backup::open(from, network)?;
-        let Start { epoch, block } = &backup.start;
+        let Start { epoch, block, trust } = &backup.start;
         let roster = Roster::open(dir, network)?;
+        let histories = [trust, &roster.trust()].map(|trust| names_of_histories(trust.proofs())).concat();
         if loses_later_writes {
             roster.forget_restarts_from(epoch.number());
         }
@@ -61,10 +63,10 @@ pub fn restore(from: &Path, dir: &Path, loses_later_writes: bool, report: Report
         copy_state(&backup, loses_later_writes, &work.join(STATE), limits, report)?;
         // The network may have started again from this backup, and the first history's proofs would then mislead its clients.
         roster.forget_epochs_after(epoch.number());
-        Ok((backup.anchor.header.clone(), backup.contents()?))
+        Ok((backup.anchor.header.clone(), (backup.contents()?, histories)))
     })?;
     if loses_later_writes {
-        vote_record::allow_second_history(dir, &Claim::take(dir)?, Awaited::Nobody)?;
+        vote_record::allow_second_history(dir, &Claim::take(dir)?, Awaited::Nobody, &histories)?;
     }
     Ok(contents)
 }
