@@ -80,7 +80,7 @@ fn take(dir: &Path, network: &Path, urls: Vec<String>, allows_stale: bool) -> Re
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mut network = files::network(network)?;
     let servers = if urls.is_empty() {
-        network = runtime.block_on(troth_server::network_of_newest_committee(&network))?;
+        network = runtime.block_on(troth_server::surveyed_network(&network))?;
         network.servers.clone()
     } else {
         urls.into_iter().map(|url| ServerAddress { url }).collect()

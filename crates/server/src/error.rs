@@ -79,6 +79,11 @@ pub enum Error {
         "cannot tell who the validators are today, because no server has proven a recent header and too few validators answer: {0}"
     )]
     MaybeOutdated(String),
+    #[error(
+        "the validators of epoch {0} have forked: servers prove two different ends of that epoch, so its keys have been misused, \
+         or a server was left behind in a restart. Get a newer network.json from the network's operators"
+    )]
+    RivalEpochs(u64),
     #[error("the key {0} is or was a validator's in this network; a new server needs a new key, from `troth key new`")]
     UsedKey(PublicKey),
     #[error("peers supply the snapshot too slowly")]

@@ -151,17 +151,26 @@ impl Following<'_> {
             witnessed = witness.newest().cloned();
             phones.spawn(witness.run_beside(service.clone()));
         }
-        let refresh =
-            async { if self.is_validator() { roster.refresh_briefly().await } else { roster.refresh().await } };
-        if follow.is_empty() && until_stopped(phones, refresh, &mut stop).is_none() {
-            return Ok(());
+        let has_state = !state_sync::lacks_state(dir)?;
+        let refresh = async {
+            match (self.is_validator(), has_state) {
+                (true, true) => roster.refresh_briefly().await,
+                (true, false) => roster.refresh_after_loss().await?,
+                (false, true) => roster.refresh().await,
+                (false, false) => roster.refresh_from_file().await?,
+            }
+            Ok::<_, Error>(())
+        };
+        if follow.is_empty() {
+            let Some(refreshed) = until_stopped(phones, refresh, &mut stop) else { return Ok(()) };
+            refreshed?;
         }
         let is_awaited = self.is_validator();
         let upstreams = if is_awaited { Upstreams::everyone(roster)? } else { upstreams(roster, follow)? };
         phones.spawn(roster.clone().keep_adding_roots(upstreams.servers.clone()));
         let puller_after = |header: &_| Puller::new(upstreams.clone(), header, millis(timing.catch_up_timeout_ms));
         let mut spool = None;
-        let is_fetching = trouble.is_some() || state_sync::lacks_state(dir)?;
+        let is_fetching = trouble.is_some() || !has_state;
         if trouble.is_none() {
             ownership::check(dir, roster.trust().founding(), &limits, is_fetching)?;
         }

@@ -220,7 +220,8 @@ pub async fn has_begun(roster: &Roster, epoch: u64) {
 }
 
 /// Deletes the key of a validator that has left, once this server has executed a block of a later epoch that was certified since
-/// its start. Only that shows that the running network does without the key. It then returns [`NodeError::Retired`].
+/// its start. Only that shows that the running network does without the key. Retired keys could have made such a block, so no address
+/// may prove a rival either. It then returns [`NodeError::Retired`].
 pub async fn retire(
     dir: &Path,
     operator: Option<&Operator<'_>>,
@@ -237,6 +238,13 @@ pub async fn retire(
         let is_left_out = config.is_some_and(|config| !config.committee.0.contains(&key));
         if is_left_out && epoch == roster.trust().epoch() && roster.last_epoch_of(key).is_some_and(|last| last < epoch)
         {
+            if let Err(failure) = roster.confirm().await {
+                tracing::error!("this server seems to have left the committee, but keeps its key: {failure}");
+                sleep(EXPLAIN_EVERY).await;
+                continue;
+            } else if epoch < roster.trust().epoch() {
+                continue;
+            }
             retired_key::delete(dir, key)?;
             tracing::info!("this server has left the committee, and serves as a mirror until it is stopped");
             return Err(NodeError::Retired(epoch).into());

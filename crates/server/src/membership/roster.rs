@@ -13,11 +13,13 @@ mod lookup;
 mod moved_back;
 mod restarts;
 mod roots;
+mod survey;
 #[cfg(test)]
 mod tests;
 
+pub use given_up::{continues, shared_epochs};
 pub use gossip::{Gossip, HEARING_TIME};
-pub use lookup::{network_of_newest_committee, updated_network};
+pub use lookup::{network_of_newest_committee, surveyed_network, updated_network};
 
 use serde::{Deserialize, Serialize};
 use std::{
@@ -50,7 +52,7 @@ use crate::{
     host::blocking,
     settings::address::Address,
 };
-use given_up::{continues, is_given_up};
+use given_up::is_given_up;
 use hints::{Addresses, Hints};
 
 /// Keeps the place of a validator whose URL is unknown. Nothing can listen there.

@@ -104,7 +104,16 @@ fn serve(
         }
         // A port that is taken is reported below, so that the state sync need not wait for it.
         let _gossip = platform.serve_gossip_alone(roster.clone());
-        let Some(()) = until_stopped(phones, roster.refresh_briefly(), &mut stop) else { return Ok(()) };
+        let has_state = !state_sync::lacks_state(dir)?;
+        let refresh = async {
+            if !has_state {
+                return roster.refresh_after_loss().await;
+            }
+            roster.refresh_briefly().await;
+            Ok(())
+        };
+        let Some(refreshed) = until_stopped(phones, refresh, &mut stop) else { return Ok(()) };
+        refreshed?;
         if !roster.has_validator(key.public()) {
             return Err(Error::NewRole);
         }
@@ -159,7 +168,7 @@ fn serve(
     };
     roles::check_history(dir, (roster, &attempts.record), &server, &limits, phones)?;
     server.advertise(roster.advertised());
-    crate::vote_record::restart_call::pass_to(&mut server, dir)?;
+    crate::vote_record::restart_call::pass_to(&mut server, dir, &settings.timing)?;
     let service = server.service();
     roster.learn(&service.states.epochs, server.saved().1);
     let peers = authorised_peers(roster, key)?;

@@ -150,7 +150,12 @@ impl Known {
 
 /// Whether `later` has every epoch of `earlier`.
 pub fn continues(later: &TrustAnchor, earlier: &TrustAnchor) -> bool {
-    earlier.proofs().iter().all(|proof| later.proof(proof.header.epoch).is_some_and(|own| own.header == proof.header))
+    shared_epochs(later, earlier) == earlier.epoch()
+}
+
+/// How many epochs have ended in the same way for both.
+pub fn shared_epochs(one: &TrustAnchor, other: &TrustAnchor) -> u64 {
+    one.proofs().iter().zip(other.proofs().iter()).take_while(|(one, other)| one.header == other.header).count() as u64
 }
 
 /// Whether `proofs` end the epoch of `own`, or a later one, before that header's date.
@@ -166,15 +171,22 @@ pub fn is_given_up(proofs: &[EpochProof], own: &Header) -> bool {
 pub fn overrules(header: &CertifiedHeader, theirs: &TrustAnchor, ours: &TrustAnchor) -> bool {
     let Header { epoch, time, .. } = *header.header();
     let signers = header.signers().iter().map(|&signer| theirs.committee_of(epoch).0[signer]);
-    headers_in(header).any(|header| is_given_up(ours.proofs(), header))
+    let parted = shared_epochs(theirs, ours);
+    let is_later_by_proof = parted < ours.epoch().min(epoch)
+        && theirs.restart_since(parted).is_some()
+        && ours.restart_since(parted).is_none();
+    // Rules 3 name no history, and two restarts from one backup do not name each other.
+    let is_later_by_date = headers_in(header).any(|header| is_given_up(ours.proofs(), header))
+        && ours.proofs().iter().all(|proof| proof.header.time < time);
+    (is_later_by_proof || is_later_by_date)
         && signers.filter(|key| ours.committee().0.contains(key)).count() > ours.committee().faults()
-        && ours.proofs().iter().all(|proof| proof.header.time < time)
 }
 
 /// Whether `header` is no replay. A chain that waits for this server has no recent one, so it also counts if it is the newest
-/// at over f validators, the `witnesses`.
+/// at over f validators, the `witnesses`. Only they count if it is dated ahead of this machine's clock, which then says nothing
+/// of its age.
 pub fn is_current(header: &Header, witnesses: usize, ours: &TrustAnchor, now: Timestamp) -> bool {
-    now.since(header.time) <= HEADER_AGE_MAX || witnesses > ours.committee().faults()
+    now.since(header.time).max(header.time.since(now)) <= HEADER_AGE_MAX || witnesses > ours.committee().faults()
 }
 
 /// The ends of the epochs before `header`, and then that header.

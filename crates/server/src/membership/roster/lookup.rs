@@ -1,50 +1,74 @@
 //! Asks other servers for the proofs of later epochs, and for the addresses that the chain has recorded.
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use std::{sync::atomic::Ordering, time::Duration};
+use std::time::Duration;
 use tokio::time::{sleep, timeout};
-use troth_client::{Call, LightClient, Limits, Servers};
-use troth_model::{EpochProof, Hash, Height, Network, Reply, ServerAddress, ServerRecord, row};
+use troth_client::{LightClient, Limits, Servers};
+use troth_model::{Hash, Height, Network, ServerAddress, ServerRecord, row};
 
-use super::{NO_URL, Roster};
+use super::{
+    NO_URL, Roster,
+    survey::{Awaited, Round},
+};
 use crate::Error;
 
-/// How long silent servers are awaited when all are asked for proofs, and how long the query for addresses may take.
-const PROOFS_WAIT: Duration = Duration::from_secs(2);
+/// How long the query for addresses may take.
 const ADDRESSES_WAIT: Duration = Duration::from_secs(5);
-const VALIDATORS_REFRESH_TIME_MAX: Duration = Duration::from_secs(5);
+const BRIEF_TIME_MAX: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const LOOK_ELSEWHERE_EVERY: Duration = Duration::from_secs(10);
-/// Both waits double whenever over f validators are too slow for the first, since this server's own link is then the likely cause.
-const DOUBLINGS_MAX: u32 = 3;
-
-/// What came of asking every known address for proofs.
-#[derive(Default)]
-struct Round {
-    /// How many validators have said that they know of no later epoch.
-    denials: usize,
-    /// Whether a server has said that the chain holds a URL.
-    tells_of_move: bool,
-    /// Whether the next round will wait longer.
-    was_too_short: bool,
-}
 
 impl Roster {
-    /// Asks every known address for later epochs, without waiting for the slowest f. It also reads the validators' addresses if there are any.
+    /// Asks every known address for later epochs, and reads the validators' addresses if there are any. A rival changes nothing.
     pub async fn refresh(&self) {
+        if let Err(failure) = self.refresh_from(self.trust().epoch(), Awaited::AllIfBehind).await {
+            tracing::error!("{failure}");
+        }
+    }
+
+    /// The same for a program without a state, which has nothing to check a proof against but the answers of all. It fails at a rival.
+    pub async fn refresh_from_file(&self) -> Result<(), Error> {
+        self.refresh_from(self.file_epoch(), Awaited::All).await
+    }
+
+    /// The same for a validator that has lost its state. It learns the rest while it [keeps in touch](Self::keep_in_touch).
+    pub async fn refresh_after_loss(&self) -> Result<(), Error> {
         let epoch = self.trust().epoch();
-        let round = self.ask_until_left(self.trust().committee().faults()).await;
+        let round = self.survey(self.file_epoch(), Awaited::AllIfBehind).await?;
+        drop(timeout(BRIEF_TIME_MAX, self.find_addresses(epoch, &round)).await);
+        Ok(())
+    }
+
+    /// The same for a validator that has its state, which the chain may be waiting for.
+    pub async fn refresh_briefly(&self) {
+        drop(timeout(BRIEF_TIME_MAX, self.keep_up()).await);
+    }
+
+    /// Takes the first proof of a later epoch that any address shows, and reads the validators' addresses if there are any.
+    pub async fn keep_up(&self) {
+        let trust = self.trust();
+        drop(self.refresh_from(trust.epoch(), Awaited::FirstProof { spared: trust.committee().faults() }).await);
+    }
+
+    /// Fails unless every address that answers agrees on how the epochs since `network.json` have ended.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        self.survey(self.file_epoch(), Awaited::All).await.map(drop)
+    }
+
+    async fn refresh_from(&self, from: u64, awaited: Awaited) -> Result<(), Error> {
+        let epoch = self.trust().epoch();
+        let round = self.survey(from, awaited).await?;
+        self.find_addresses(epoch, &round).await;
+        Ok(())
+    }
+
+    /// Does so if the validators have moved, or have changed since `epoch`.
+    async fn find_addresses(&self, epoch: u64, round: &Round) {
         let has_changed =
             round.tells_of_move || self.lacks_url() || self.trust().committee() != self.trust().committee_of(epoch);
         // Servers that have restarted answer no query until the chain moves.
         if has_changed && self.read_addresses_of_any_age().await.is_err() {
             self.gossip().await;
         }
-    }
-
-    /// The same for a validator, which the chain may be waiting for. It learns the rest while it [keeps in touch](Self::keep_in_touch).
-    pub async fn refresh_briefly(&self) {
-        drop(timeout(VALIDATORS_REFRESH_TIME_MAX, self.refresh()).await);
     }
 
     /// Returns once `upstreams` are outdated. Whenever no headers come, it looks for the validators elsewhere.
@@ -71,45 +95,9 @@ impl Roster {
         let heard_by_gossip = async { drop(changes.wait_for(|known| known.trust.epoch() > epoch).await) };
         tokio::select! {
             biased;
-            _ = self.ask_until_left(0) => {}
+            _ = self.survey(epoch, Awaited::FirstProof { spared: 0 }) => {}
             () = heard_by_gossip => {}
         }
-    }
-
-    /// It stops waiting once all but `left` addresses have answered, or a later epoch is proven.
-    async fn ask_until_left(&self, left: usize) -> Round {
-        let (trust, Ok(servers)) = (self.trust(), self.everyone()) else { return Round::default() };
-        let ask = async |server| {
-            let call = Call::new(server, format!("/v1/epochs?after={}", trust.epoch()), Vec::new());
-            let (moved_at, call) = (call.moved_at.clone(), Call { bytes_max: Reply::EPOCHS_BYTES_MAX, ..call });
-            (server, timeout(self.patience(PROOFS_WAIT), servers.send(call)).await, moved_at.load(Ordering::Relaxed))
-        };
-        let mut replies = FuturesUnordered::from_iter((0..servers.urls().len()).map(ask));
-        let (enough, mut answered, mut late, mut round) =
-            (servers.urls().len().saturating_sub(left), 0, 0, Round::default());
-        while let Some((server, reply, moved_at)) = replies.next().await {
-            let is_validator = server < trust.committee().0.len();
-            late += usize::from(is_validator && reply.is_err());
-            if let Ok(Ok(reply)) = reply {
-                self.follow(&EpochProof::decode_all(&reply.body).unwrap_or_default());
-                answered += 1;
-                round.denials += usize::from(is_validator && reply.body.is_empty());
-                round.tells_of_move |= moved_at > 0;
-            }
-            if answered >= enough || self.trust().epoch() > trust.epoch() {
-                return round;
-            }
-        }
-        self.known.send_if_modified(|known| {
-            round.was_too_short = late > trust.committee().faults() && known.doublings < DOUBLINGS_MAX;
-            known.doublings += u32::from(round.was_too_short);
-            false
-        });
-        round
-    }
-
-    fn patience(&self, least: Duration) -> Duration {
-        least * (1 << self.known.borrow().doublings)
     }
 
     /// The chain may be standing still, so a header of any age will do.
@@ -142,9 +130,10 @@ impl Roster {
 
     /// Follows every epoch that any known address can prove. It fails unless something shows that the last of them is today's.
     async fn find_present(&self) -> Result<(), Error> {
+        let from = self.trust().epoch();
         loop {
             let trust = self.trust();
-            let Round { denials, was_too_short, .. } = self.ask_until_left(0).await;
+            let Round { denials, was_too_short, .. } = self.survey(from, Awaited::All).await?;
             if was_too_short || self.trust().epoch() > trust.epoch() {
                 continue;
             }
@@ -177,6 +166,7 @@ pub async fn updated_network(file: &Network, may_be_outdated: bool, accepted: Op
     }
     let known = roster.trust().epoch();
     match (roster.find_present().await, roster.trust().restart_since(known)) {
+        (Err(rival @ Error::RivalEpochs(_)), _) => Err(rival),
         (_, Some(restart)) | (Err(Error::Restarted(restart)), _) => Err(Error::Restarted(restart)),
         (Err(error), _) if !may_be_outdated => Err(error),
         _ => Ok(roster.network()),
@@ -186,6 +176,13 @@ pub async fn updated_network(file: &Network, may_be_outdated: bool, accepted: Op
 /// The same, for a caller that must go on even if no server answers. It asks for addresses only if validators have changed or moved.
 pub async fn network_of_newest_committee(file: &Network) -> Result<Network, Error> {
     let roster = Roster::in_memory(file)?;
-    roster.refresh().await;
+    roster.keep_up().await;
+    Ok(roster.network())
+}
+
+/// The same, but it awaits every address, and follows no restart that any of them disputes.
+pub async fn surveyed_network(file: &Network) -> Result<Network, Error> {
+    let roster = Roster::in_memory(file)?;
+    roster.refresh_from_file().await?;
     Ok(roster.network())
 }

@@ -84,10 +84,18 @@ fn a_url_from_before_tls_does_not_replace_the_same_address_with_it() {
 
 /// Starts a server of plain HTTP that sends `body` after `delay`, whatever it is asked, and returns its address.
 async fn serve(body: Vec<u8>, delay: Duration) -> SocketAddr {
+    serve_after_dropping(0, body, delay).await
+}
+
+/// The same, but it closes its first connections without a reply.
+pub(super) async fn serve_after_dropping(dropped: usize, body: Vec<u8>, delay: Duration) -> SocketAddr {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     let reply = [format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", body.len()).into_bytes(), body].concat();
     tokio::spawn(async move {
+        for _ in 0..dropped {
+            drop(listener.accept().await);
+        }
         loop {
             let (mut stream, reply) = (listener.accept().await.unwrap().0, reply.clone());
             tokio::spawn(async move {
@@ -142,6 +150,7 @@ fn only_a_recent_header_that_todays_validators_have_signed_overrules_an_epoch() 
         let certified = first.certify(later.clone(), &later.id().certificate(12, &signatures)).unwrap();
         assert_eq!(given_up::overrules(&certified, &first, &chain.trust), is_believed);
         let is_current = |witnesses, age| given_up::is_current(&later, witnesses, &chain.trust, later.time.after(age));
+        assert!(!given_up::is_current(&later, 3, &chain.trust, Timestamp(later.time.0 - 60_000)), "it is dated ahead");
         assert!(is_current(0, Duration::ZERO) && is_current(4, ANNOUNCING_TIME) && !is_current(3, ANNOUNCING_TIME));
     }
 }

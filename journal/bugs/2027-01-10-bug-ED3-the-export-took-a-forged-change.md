@@ -1,0 +1,19 @@
+---
+state: fixed
+---
+
+# ED3: `cluster export` wrote the attacker's committee
+
+**Found by** an independent test with retired keys.
+
+**How it showed.** Retired keys enacted a change of their own, and answered 50 ms before an honest address. The export, a backup and a new mirror followed them, and a validator deleted its key.
+
+**Cause.** The lookup returned at the first later epoch, and later calls asked only from there on.
+
+**Fix.** One survey asks every address from the file's epoch, repeats failed calls, and fails at a rival before it follows anything. A leaver repeats it before it deletes its key. The commands, a new mirror and a leaver also refuse a restart that an address disputes.
+
+**Tests.** The three tests in `survey.rs`.
+
+**Cost.** An address that is dead costs 2 s, and 5 s if the file is outdated. The export then takes 2 s more, to ask the addresses that it has learnt. A retired quorum at a listed address can stop those programs until they get a newer file.
+
+**What still takes the first proof.** A validator that has its state, a running witness and `troth status` do, since a wait of 5 s for each dead leaver would delay every change of validators. None of them deletes or replaces anything on that.
