@@ -7,6 +7,7 @@
 
 mod header_file;
 mod testifier;
+mod witnessed;
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use std::{convert::Infallible, fmt, fs, path::Path, pin::pin, sync::Arc, time::Duration};
@@ -15,25 +16,22 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 use troth_client::{Call, Servers};
-use troth_model::{Network, SecretKey, wire};
+use troth_model::{EpochProof, Network, SecretKey, wire};
 use troth_node::{Service, history::FinalBlock, veto::Evidence};
+use troth_verify::TrustAnchor;
 
 use crate::{
-    Error,
-    api::WitnessReply,
-    folder::{WITNESSED, cannot},
-    lifecycle::supervisor::until_stopped,
-    membership::roster::Roster,
+    Error, api::WitnessReply, folder::cannot, lifecycle::supervisor::until_stopped, membership::roster::Roster,
     vote_record::Claim,
 };
-use header_file::HeaderFile;
 use testifier::Testifier;
+use witnessed::{Witnessed, holds_under};
 
 const TICK: Duration = Duration::from_millis(500);
 /// A witness that has had no new header for this long takes the chain to be halted.
 const STANDSTILL: Duration = Duration::from_millis(1500);
 /// While the chain runs, it calls validators at one in so many ticks.
-const TICKS_WHILE_RUNNING: u32 = 2;
+const TICKS_WHILE_RUNNING: usize = 2;
 /// In so many of those rounds it calls f + 1 validators. So liars cannot keep it from an honest one by doling out old headers.
 const ROUNDS_TO_REACH_HONEST: usize = 3;
 const CALL_TIME_MAX: Duration = Duration::from_secs(5);
@@ -44,11 +42,12 @@ const LOG_EVERY: Duration = Duration::from_secs(15);
 
 pub struct Witness {
     roster: Roster,
-    file: HeaderFile,
+    witnessed: Witnessed,
     testifier: Option<Testifier>,
     /// What it calls itself if it is a mirror, which has the blocks of its header too.
     mirror: Option<String>,
-    newest: Option<Evidence>,
+    /// How many ticks it has had, by which it takes the network's restarts in turn.
+    ticks: usize,
     /// When it last got a new header. It has none from before its start.
     news_at: Option<Instant>,
     /// When it may next log a trouble.
@@ -95,10 +94,13 @@ pub fn run_witness(
 
 /// Does for a witness's roster what a mirror's following does for its own.
 async fn follow_committee(roster: &Roster, later_epoch: &Notify) -> Result<Infallible, Error> {
-    let refresh = async || loop {
+    let refresh = async || {
         roster.refresh().await;
-        sleep(REFRESH_PAUSE_MIN).await;
-        drop(timeout(REFRESH_EVERY, later_epoch.notified()).await);
+        loop {
+            sleep(REFRESH_PAUSE_MIN).await;
+            drop(timeout(REFRESH_EVERY, later_epoch.notified()).await);
+            roster.keep_up().await;
+        }
     };
     loop {
         let everyone = roster.everyone()?;
@@ -112,13 +114,12 @@ async fn follow_committee(roster: &Roster, later_epoch: &Notify) -> Result<Infal
 
 impl Witness {
     pub fn open(dir: &Path, roster: Roster) -> Result<Self, Error> {
-        let (file, newest) = HeaderFile::open(dir, WITNESSED, roster.trust().id())?;
         Ok(Self {
+            witnessed: Witnessed::open(dir, &roster.trust())?,
             roster,
-            file,
             testifier: None,
             mirror: None,
-            newest,
+            ticks: 0,
             news_at: None,
             log_at: Instant::now(),
             later_epoch: Arc::default(),
@@ -126,24 +127,24 @@ impl Witness {
     }
 
     pub fn newest(&self) -> Option<&Evidence> {
-        self.newest.as_ref()
+        self.witnessed.newest()
     }
 
     /// Witnesses the headers of the mirror that has this `service`.
     pub async fn run_beside(mut self, service: Service) {
-        self.mirror = Some(self.file.place());
+        self.mirror = Some(self.witnessed.place());
         let Err(failure) = self.run(Some(service)).await;
         tracing::error!("this mirror is no witness: {failure}");
     }
 
     async fn run(mut self, mirror: Option<Service>) -> Result<Infallible, Error> {
-        let (mut ticks, mut tick, began) = (interval(TICK), 0, Instant::now());
+        let (mut ticks, began) = (interval(TICK), Instant::now());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut callees, mut exchanges) = (Callees::new(&self.roster)?, FuturesUnordered::<Exchange>::new());
         loop {
             tokio::select! {
                 biased;
-                _ = ticks.tick() => tick = (tick + 1) % TICKS_WHILE_RUNNING,
+                _ = ticks.tick() => self.ticks += 1,
                 Some(ended) = exchanges.next() => {
                     if let Some((url, reply)) = ended {
                         let nonce = reply.nonce;
@@ -153,14 +154,18 @@ impl Witness {
                     continue;
                 }
             }
-            if let Some(Ok(newest)) = mirror.as_ref().map(|service| service.states.newest()) {
-                self.take(newest.evidence());
+            if let Some(Ok(newest)) = mirror.as_ref().map(|service| service.states.newest())
+                && self.witnessed.is_before(&newest.evidence(), &self.roster.trust(), true)
+            {
+                self.take(newest.evidence(), self.roster.trust());
             }
             if callees.network != self.roster.network() {
                 callees = Callees::new(&self.roster)?;
             }
-            let called = self.whom_to_call(&mut callees, tick);
-            exchanges.extend(called.into_iter().map(|server| self.call(&callees, server)));
+            for server in self.whom_to_call(&mut callees) {
+                let shown = self.what_to_show(callees.epochs[server]);
+                exchanges.extend(shown.into_iter().map(|evidence| self.call(&callees, server, evidence)));
+            }
             if let Err(failure) = self.save().await {
                 self.warn(format_args!("this witness would forget its header at a restart: {failure}"));
             }
@@ -173,18 +178,21 @@ impl Witness {
     }
 
     async fn save(&mut self) -> Result<(), Error> {
-        let Some(newest) = &self.newest else { return Ok(()) };
-        self.file.keep(newest).await?;
+        self.witnessed.save().await?;
         match &mut self.testifier {
             Some(testifier) => testifier.save().await,
             None => Ok(()),
         }
     }
 
+    fn is_running(&self) -> bool {
+        self.news_at.is_some_and(|at| at.elapsed() < STANDSTILL)
+    }
+
     /// The places of the servers that it calls at this tick.
-    fn whom_to_call(&self, callees: &mut Callees, tick: u32) -> Vec<usize> {
-        let is_running = self.news_at.is_some_and(|at| at.elapsed() < STANDSTILL);
-        if self.mirror.is_some() && (is_running || self.newest.is_none()) || is_running && tick > 0 {
+    fn whom_to_call(&self, callees: &mut Callees) -> Vec<usize> {
+        let (is_running, tick) = (self.is_running(), self.ticks % TICKS_WHILE_RUNNING);
+        if self.mirror.is_some() && (is_running || self.newest().is_none()) || is_running && tick > 0 {
             return Vec::new();
         } else if !is_running {
             return Vec::from_iter(0..callees.epochs.len());
@@ -196,12 +204,25 @@ impl Witness {
         (first..first + count).map(|place| place % validators).collect()
     }
 
-    /// A validator can check only the certificates of its own epoch, so one of an earlier epoch is shown how that ended.
-    fn call(&self, callees: &Callees, server: usize) -> Exchange {
-        let trust = self.roster.trust();
-        let end = callees.epochs[server].and_then(|epoch| trust.proof(epoch)).cloned();
-        let end = end.map(|proof| Evidence { header: proof.header, certificate: proof.certificate, mirror: None });
-        let evidence = end.or_else(|| self.newest.clone()).map(|one| Evidence { mirror: self.mirror.clone(), ..one });
+    /// A validator cannot check the certificates of later epochs, so one of an earlier `epoch` is shown how that ended. Its epoch
+    /// may also be of a history that was given up, so in a halt it is shown the earlier restarts too, one at each tick.
+    fn what_to_show(&self, epoch: Option<u64>) -> Vec<Option<Evidence>> {
+        let trust = self.witnessed.longest(self.roster.trust());
+        let show = |proof: &EpochProof| {
+            Some(Evidence { header: proof.header.clone(), certificate: proof.certificate.clone(), mirror: None })
+        };
+        let end = epoch.and_then(|epoch| trust.proof(epoch)).and_then(show);
+        let is_earlier_restart = |proof: &&EpochProof| Some(proof.header.epoch) < epoch && proof.header.is_restart();
+        let mut shown = vec![end.or_else(|| self.newest().cloned())];
+        if !self.is_running() {
+            let restarts = Vec::from_iter(trust.proofs().iter().filter(is_earlier_restart));
+            shown.extend(restarts.get(self.ticks % restarts.len().max(1)).copied().map(show));
+        }
+        shown
+    }
+
+    fn call(&self, callees: &Callees, server: usize, evidence: Option<Evidence>) -> Exchange {
+        let evidence = evidence.map(|one| Evidence { mirror: self.mirror.clone(), ..one });
         let call = Call::new(server, "/v1/witness".into(), wire::encode(&evidence));
         let (call, servers) = (Call { bytes_max: Evidence::BYTES_MAX, ..call }, callees.servers.clone());
         let exchange = async move {
@@ -213,7 +234,7 @@ impl Witness {
     }
 
     fn testify(&self, callees: &Callees, url: &str, nonce: u64) -> Option<Exchange> {
-        let testimony = self.testifier.as_ref()?.testify(nonce, self.newest.as_ref()?)?;
+        let testimony = self.testifier.as_ref()?.testify(nonce, self.newest()?)?;
         let (server, servers) = (callees.servers.urls().position(|known| known == url)?, callees.servers.clone());
         let call = Call {
             bytes_max: Evidence::BYTES_MAX,
@@ -224,10 +245,11 @@ impl Witness {
 
     fn hear(&mut self, callees: &mut Callees, url: &str, reply: WitnessReply) {
         let trust = self.roster.trust();
-        if let Some(server) = callees.servers.urls().position(|known| known == url) {
+        let server = callees.servers.urls().position(|known| known == url);
+        if let Some(server) = server {
             callees.epochs[server] = reply.epoch;
         }
-        if let Some(own) = self.newest.as_ref().map(|own| own.header.height).filter(|_| reply.is_vetoed) {
+        if let Some(own) = self.newest().map(|own| own.header.height).filter(|_| reply.is_vetoed) {
             let held = if self.mirror.is_some() { "mirror has the writes" } else { "witness has seen the headers" };
             self.warn(format_args!(
                 "the validator at {url} says that it lacks confirmed blocks, as after a rollback. This {held} up to block \
@@ -235,30 +257,27 @@ impl Witness {
             ));
         }
         // A mirror shows only what it has the blocks of.
-        let Some(offered) = reply.newest.filter(|offered| self.mirror.is_none() && self.is_later(offered)) else {
-            return;
-        };
+        let Some(offered) = reply.newest.filter(|_| self.mirror.is_none()) else { return };
         if offered.header.epoch > trust.epoch() {
-            self.later_epoch.notify_one();
-        } else if trust.certify(offered.header.clone(), &offered.certificate).is_ok() {
-            if let Some(testifier) = self.testifier.as_mut().filter(|_| reply.is_running) {
-                testifier.watch(&offered);
+            return self.later_epoch.notify_one();
+        }
+        if self.witnessed.is_before(&offered, &trust, reply.is_running) {
+            if !holds_under(&trust, &offered) {
+                return;
             }
-            self.take(offered);
+            self.take(offered, trust.clone());
+        }
+        if reply.is_running
+            && let (Some(testifier), Some(server), Some(newest)) =
+                (&mut self.testifier, server, self.witnessed.newest())
+        {
+            testifier.watch(server, newest, &trust);
         }
     }
 
-    /// A second history may be lower than the first, but has later dates.
-    fn is_later(&self, offered: &Evidence) -> bool {
-        self.newest.as_ref().is_none_or(|own| own.header.time < offered.header.time)
-    }
-
-    /// Takes a certified header, if it is later than its own.
-    fn take(&mut self, offered: Evidence) {
-        if !self.is_later(&offered) {
-            return;
-        }
-        if let Some(own) = self.newest.as_ref().and_then(|own| FinalBlock::of(&own.header))
+    /// Takes a later header than its own, which is certified under `trust`.
+    fn take(&mut self, offered: Evidence, trust: Arc<TrustAnchor>) {
+        if let Some(own) = self.newest().and_then(|own| FinalBlock::of(&own.header))
             && own.conflicts_with(&offered.header)
         {
             tracing::error!(
@@ -267,7 +286,8 @@ impl Witness {
                 own.height
             );
         }
-        (self.newest, self.news_at) = (Some(Evidence { mirror: None, ..offered }), Some(Instant::now()));
+        self.witnessed.replace(Evidence { mirror: None, ..offered }, trust);
+        self.news_at = Some(Instant::now());
     }
 
     fn warn(&mut self, trouble: fmt::Arguments) {

@@ -44,9 +44,16 @@ impl HeaderFile {
         if self.date == Some(newest.header.time) {
             return Ok(());
         }
-        let (mut bytes, dir) = (wire::encode(&(FORMAT_VERSION, self.network, newest)), self.dir.clone());
+        let mut bytes = wire::encode(&(FORMAT_VERSION, self.network, newest));
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        let name = self.name;
+        self.write_beside(self.name, bytes).await?;
+        self.date = Some(newest.header.time);
+        Ok(())
+    }
+
+    /// Replaces the file with this `name` in its folder, atomically and durably.
+    pub async fn write_beside(&self, name: &'static str, bytes: Vec<u8>) -> Result<(), Error> {
+        let dir = self.dir.clone();
         let write = move || {
             let (path, draft) = (dir.join(name), dir.join(name).with_extension("draft"));
             fs::write(&draft, bytes).map_err(cannot("write", &draft))?;
@@ -54,9 +61,7 @@ impl HeaderFile {
             fs::rename(&draft, path).map_err(cannot("rename", &draft))?;
             sync(&dir)
         };
-        blocking::spawn(write).await?;
-        self.date = Some(newest.header.time);
-        Ok(())
+        blocking::spawn(write).await
     }
 
     /// The names of its folder and its machine, by which an operator can find it.

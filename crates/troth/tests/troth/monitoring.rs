@@ -183,3 +183,16 @@ fn a_disk_that_hangs_holds_up_no_health_check() {
     site.set_fault(0, Fault::ListingsHang, 0);
     until("the metrics are back", || code(&site, MONITORING, "/metrics") == Some(200));
 }
+
+#[test]
+fn the_header_ages_in_a_halt_although_the_networks_time_is_ahead() {
+    let mut site = Site::openhand(4);
+    site.kill(0..4);
+    for server in 0..4 {
+        site.set(server, "clock_ahead_s", 31_536_000);
+        site.serve(server);
+    }
+    until("it is ready", || code(&site, 0, "/readyz") == Some(200));
+    site.kill([2, 3]);
+    until("the header is old", || metric(&site, 0, "troth_header_age_seconds") > Some(3.0));
+}

@@ -3,7 +3,7 @@
 use crate::{
     first_starts::{founded_by_parties, join_all},
     harness::{Site, is_running, payment, until},
-    histories::tell_all,
+    histories::{restart, tell_all, with_a_backup},
     mirrors::{self, said, status, wait_for_blocks},
     reboots::assert_goes_on,
     relay::Exchange,
@@ -168,6 +168,70 @@ fn a_witness_vetoes_a_rollback_to_an_earlier_epoch() {
     shell(&site, "rm -f net/server-?/servers.json");
     (0..4).for_each(|server| site.serve_aloud(server));
     assert_vetoed(&site, 0..4);
+}
+
+#[test]
+fn so_does_one_that_has_lost_its_list_of_servers() {
+    let mut site = running_after_snapshots(Site::openhand(4));
+    start_witness(&mut site);
+    crate::governance::pass(&site, &crate::epochs::same_rules());
+    until("the witness follows", || held_in(&site, "witness").is_some_and(|held| held.header.epoch == 1));
+    site.power_off(0..4);
+    kill_witness(&site);
+    roll_back(&site, 0..4);
+    shell(&site, "rm -f net/server-?/servers.json witness/servers.json");
+    start_witness(&mut site);
+    (0..4).for_each(|server| site.serve_aloud(server));
+    assert_vetoed(&site, 0..4);
+}
+
+/// The snapshots are of the history that was given up, and of later views than the restart.
+fn assert_vetoes_a_rollback_across_a_restart(ends_an_epoch: bool) {
+    let (mut site, from) = with_a_backup(4);
+    if ends_an_epoch {
+        crate::governance::pass(&site, &crate::epochs::same_rules());
+        site.write("later.json", "");
+    }
+    wait_for_blocks(&site, 40);
+    site.kill(0..4);
+    take_snapshots(&site, 0..4);
+    restart(&mut site, 4, from);
+    tell_all(&site);
+    start_witness(&mut site);
+    until_witnessed(&site, "witness");
+    site.power_off(0..4);
+    roll_back(&site, 0..4);
+    shell(&site, "rm -f net/server-?/servers.json");
+    (0..4).for_each(|server| site.serve_aloud(server));
+    assert_vetoed(&site, 0..4);
+    assert!(said(&site, 0).contains("rolled back to before the restart"), "{}", said(&site, 0));
+}
+
+#[test]
+fn a_witness_vetoes_a_rollback_to_before_a_restart() {
+    assert_vetoes_a_rollback_across_a_restart(false);
+}
+
+#[test]
+fn so_it_does_if_the_history_that_was_given_up_had_ended_an_epoch() {
+    assert_vetoes_a_rollback_across_a_restart(true);
+}
+
+#[test]
+fn a_witness_that_has_seen_dates_in_the_future_protects_the_history_that_replaces_them() {
+    let (mut site, from) = with_a_backup(4);
+    site.kill(0..4);
+    for server in 0..4 {
+        site.set(server, "clock_ahead_s", 31_536_000);
+        site.serve(server);
+    }
+    (0..4).for_each(|server| until_ready(&site, server));
+    start_witness(&mut site);
+    until_witnessed(&site, "witness");
+    let abandoned = held_in(&site, "witness").unwrap().header;
+    (0..4).for_each(|server| site.set(server, "clock_ahead_s", 0));
+    restart(&mut site, 4, from);
+    until("the witness follows", || held_in(&site, "witness").unwrap().header.time < abandoned.time);
 }
 
 #[test]

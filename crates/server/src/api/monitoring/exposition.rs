@@ -109,7 +109,9 @@ impl Exposition {
     fn chain(&mut self, status: &Status, service: &Service) {
         let seconds = |ms: u64| ms as f64 / 1000.0;
         if let Some((height, time)) = status.height.zip(status.time_ms) {
-            let age = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default()).since(time);
+            // The network's time may be ahead of this machine's, but a header is at least as old as its arrival.
+            let held = service.states.certified().map(|newest| newest.published.elapsed()).unwrap_or_default();
+            let age = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default()).since(time).max(held);
             self.gauge("troth_height", "The height of its newest header", height.0 as f64);
             self.gauge("troth_header_age_seconds", "The age of that header by its own clock", age.as_secs_f64());
             self.gauge("troth_lag_seconds", "How far it is behind the chain", seconds(status.lag_ms.unwrap_or(0)));
