@@ -324,6 +324,26 @@ fn an_update_fails_if_rows_that_have_not_changed_are_damaged() {
     backup(&site, "take", &["backup"]).expect_complaint(&["the backup is damaged"]);
 }
 
+/// An update reads the checksum of every segment, also of those that no chunk is made of.
+#[test]
+fn a_check_finds_all_damage_that_an_update_would() {
+    let site = Site::openhand(1);
+    site.sql(&payment(1, 1, 7, 5)).expect("committed");
+    succeed(&backup(&site, "take", &["sound"]));
+    let whole = fs::read(site.path("sound/state/segments")).unwrap();
+    let mut passed = Vec::new();
+    for (block, bytes) in whole.chunks(4096).enumerate().filter(|(_, bytes)| bytes.iter().any(|&byte| byte != 0)) {
+        let mut damaged = whole.clone();
+        damaged[block * 4096..][..bytes.len()].iter_mut().skip(8).step_by(16).for_each(|byte| *byte ^= 1);
+        shell(&site, "rm -rf backup; cp -r sound backup");
+        fs::write(site.path("backup/state/segments"), damaged).unwrap();
+        if backup(&site, "check", &["backup"]).code == 0 && backup(&site, "take", &["backup"]).code != 0 {
+            passed.push(block);
+        }
+    }
+    assert_eq!(passed, [0; 0]);
+}
+
 #[test]
 fn files_that_are_only_named_like_a_backups_are_left_alone() {
     let site = Site::openhand(1);

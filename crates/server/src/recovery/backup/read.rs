@@ -65,9 +65,11 @@ impl Backup {
         Ok(Self { anchor, start, state, certificate, needs_scrub, may_be_stale: proof.may_be_stale })
     }
 
-    /// Hashes every row up to the certified root.
+    /// Hashes every row up to the certified root. Views and half-built indexes are derived from those rows and have no chunks,
+    /// so the whole file is checked by its checksums too.
     pub fn check_rows(&self, report: Report) -> Result<(), Error> {
-        self.read(IndexRange::all_to_copy(self.state.catalogue()), report, |_| Ok(()))
+        self.read(IndexRange::all_to_copy(self.state.catalogue()), report, |_| Ok(()))?;
+        self.check_checksums(&|_, _| ())
     }
 
     /// Finds any damage to rows that were hashed when they were written, but not a forgery.
