@@ -14,7 +14,9 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_client::{LightClient, Limits, Outcome};
-use troth_model::{Cell, Datum, Governance, Job, JobStatus, SecretKey, Statement, system::jobs};
+use troth_model::{
+    Cell, Datum, Governance, Job, JobStatus, Moment, Order, Query, Rows, Scan, SecretKey, Statement, system::jobs,
+};
 use troth_sql::Command;
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
@@ -64,7 +66,9 @@ async fn finish_all(light_client: &LightClient, key: &SecretKey) -> Result<ExitC
             if job.status == JobStatus::Pending {
                 awaited.insert(job.number);
             } else if awaited.remove(&job.number) {
-                writeln!(io::stdout(), "{}", inert(&format!("{}: {}", title(job), ending(job))))?;
+                let explained = with_text_of_row(light_client, job).await;
+                let ending = ending(explained.as_ref().unwrap_or(job));
+                writeln!(io::stdout(), "{}", inert(&format!("{}: {ending}", title(job))))?;
                 if job.status == JobStatus::Failed {
                     exit_code = ExitCode::FAILURE;
                 }
@@ -121,6 +125,18 @@ async fn fetch(light_client: &LightClient, first: Option<i64>) -> Result<Vec<Job
     let sql = "SELECT _since, _until, * FROM troth_jobs WHERE status = 'pending' OR number >= $1 ORDER BY number";
     let rows = select(light_client, sql, &[Datum::Integer(first.unwrap_or(i64::MAX).into())]).await?;
     rows.iter().map(|row| Ok(Job::from_row(&Vec::from_iter(row.iter().map(cell)))?)).collect()
+}
+
+/// The failed `job`, with the text that its reason withholds read from the row itself. `None` if it withholds none, or the row
+/// cannot be read.
+async fn with_text_of_row(light_client: &LightClient, job: &Job) -> Option<Job> {
+    let catalogue = light_client.catalogue();
+    let (id, table) = job.table_in(&catalogue).ok()?;
+    let rows = Some(Rows { order: Order(Vec::new()), limit: None });
+    let query = Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(id, job.failed_row(table)?) }] };
+    let (answer, mut job) = (light_client.ask(&query).await.ok()?, job.clone());
+    job.failure.as_mut()?.restore_text_of_row(table, answer.value.pieces.first()?.rows.first()?);
+    Some(job)
 }
 
 pub async fn select(light_client: &LightClient, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>> {

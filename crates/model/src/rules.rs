@@ -88,6 +88,12 @@ pub struct Rules {
     pub has_erasure: bool,
     /// Whether a proposal can make an [`crate::Alteration`], such as dropping or renaming a table or a column.
     pub has_alterations: bool,
+    /// Whether a change of the committee that is due waits until the chain has run for a while after a halt.
+    pub defers_changes_after_halts: bool,
+    /// Whether a list of witnesses waits for the notice together with the change of the committee that it comes with.
+    pub witnesses_await_notice: bool,
+    /// Whether the reason for which a job has failed leaves out text that could be erased from its row.
+    pub withholds_text_from_jobs: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// Changing rows in their indexes may take so many units more, for as long as the changes take little memory.
@@ -160,6 +166,9 @@ impl Rules {
         has_referential_actions: false,
         has_erasure: false,
         has_alterations: false,
+        defers_changes_after_halts: false,
+        witnesses_await_notice: false,
+        withholds_text_from_jobs: false,
         transaction_work_max: 600_000,
         extra_change_work: 0,
         block_work_max: 2_000_000,
@@ -237,7 +246,14 @@ impl Rules {
     };
 
     /// Not released yet.
-    pub const V5: &Self = &Self { version: 5, ..*Self::V4 };
+    #[rustfmt::skip]
+    pub const V5: &Self = &Self {
+        version: 5,
+        defers_changes_after_halts: true,
+        witnesses_await_notice: true,
+        withholds_text_from_jobs: true,
+        ..*Self::V4
+    };
 
     /// Every version that this build can run, oldest first.
     pub const ALL: &[&Self] = &[Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];

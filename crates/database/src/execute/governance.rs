@@ -177,7 +177,9 @@ fn enact(tables: &mut Tables, ids: GovernanceTables, id: Hash) -> Result<(), Fai
     proposal.changes.iter().try_for_each(|change| members::apply(tables, ids, id, change))?;
     capacity::apply(tables, &proposal.changes)?;
     sites::apply(tables, &proposal.changes)?;
-    witnesses::apply(tables, &proposal.changes)?;
+    if !(epoch_plan.waits() && witnesses::await_notice(tables, &proposal.changes)) {
+        witnesses::apply(tables, &proposal.changes)?;
+    }
     if let Some((change, after)) = proposal.changes.iter().find_map(Change::schema).zip(catalogue.as_ref()) {
         change.stages().try_for_each(|stage| jobs::follow(tables, stage.edits, after))?;
     }

@@ -96,7 +96,12 @@ pub fn advance(tables: &mut Tables) -> Result<(), Failure> {
     };
     (job.status, job.failure) = match stepped {
         Ok(status) => (status, None),
-        Err(Failure::Rejected(reason)) => (JobStatus::Failed, Some(reason)),
+        Err(Failure::Rejected(mut reason)) => {
+            if tables.parent.rules().withholds_text_from_jobs {
+                reason.withhold_erasable_text(&schema.catalogue);
+            }
+            (JobStatus::Failed, Some(reason))
+        }
         Err(other) => return Err(other),
     };
     // The members have agreed to the index, so its rows count against nobody's quota.
@@ -190,7 +195,12 @@ fn step(
             }
             for bytes in &batch {
                 let row = row::decode(table, bytes)?;
-                visit(tables, era, &row, bytes)?;
+                if let Err(failure) = visit(tables, era, &row, bytes) {
+                    if parent.rules().withholds_text_from_jobs && job.kind == JobKind::Constraint {
+                        job.note_failed_row(table, &row);
+                    }
+                    return Err(failure);
+                }
                 job.cursor = cursor_at(&schema.shapes[trie].key, era, &row);
                 job.rows_done += 1;
                 if tables.work.done() >= parent.rules().job_step_work {

@@ -2,15 +2,30 @@
 //!
 //! A client may take a publisher's word for as long as the notice runs, so nothing can shorten it. A shorter period waits
 //! like any other change. An emergency gets no exception either, since the network tolerates f bad validators meanwhile.
+//!
+//! A halt can lengthen it. Validators that were restored or vouched for enter a new committee in doubt, unless the chain holds
+//! their incarnations. They can announce those only once it runs again, so its first blocks must not make the change.
 
-use super::{Failure, epochs, governance, servers, tables::Tables};
+use super::{
+    Failure, epochs, governance,
+    servers::{self, changes_committee},
+    tables::Tables,
+    witnesses,
+};
 use crate::schema::EpochTables;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use troth_model::{
-    Catalogue, Cell, Change, EpochChange, EpochConfig, Hash, Malformed, Notice, PendingChange, Reason, TableId,
-    Version, row,
+    Catalogue, Cell, Change, EpochChange, EpochConfig, Hash, Header, Height, Malformed, Notice, PendingChange, Reason,
+    TableId, Version, row,
 };
 use troth_trie::StoreError;
+
+/// A gap of this length between two blocks' dates counts as a halt. No restart of a quorum is quicker.
+const HALT_MIN: Duration = Duration::from_secs(3);
+/// How long the chain runs after a halt before it changes its committee. A validator may announce itself every 10 s.
+const RUN_AFTER_HALT: Duration = Duration::from_secs(20);
+/// Faulty leaders can cause such gaps, and must not keep their seats by that.
+const DEFERRED_BLOCKS_MAX: u64 = 120;
 
 /// What an `ENACT` does about the validators, the rules and the notice, once it has passed every check.
 pub(super) struct Plan<'a> {
@@ -79,6 +94,11 @@ impl Plan<'_> {
         self.ending.as_ref().map(|(_, _, next)| next)
     }
 
+    /// Whether it leaves a change pending.
+    pub(super) fn waits(&self) -> bool {
+        self.row.as_ref().is_some_and(|(_, notice)| notice.pending.is_some())
+    }
+
     /// Nothing may reject the transaction afterwards.
     pub(super) fn carry_out(self, tables: &mut Tables) -> Result<(), Failure> {
         if let Some((stored, notice)) = self.row {
@@ -91,24 +111,34 @@ impl Plan<'_> {
 }
 
 /// Makes the pending change if its notice has run out. A block does this after its last transaction.
-pub(super) fn make_due_change(tables: &mut Tables) -> Result<(), StoreError> {
+pub(super) fn make_due_change(tables: &mut Tables, parent: &Header) -> Result<(), StoreError> {
     tables.begin(Version::new(tables.parent.height().next(), u16::MAX), u64::MAX);
-    match try_due_change(tables) {
+    match try_due_change(tables, parent) {
         Ok(()) => Ok(()),
         Err(Failure::Store(error)) => Err(error),
         Err(Failure::Aborted(_) | Failure::Rejected(_)) => Err(Malformed("change whose notice has run out").into()),
     }
 }
 
-fn try_due_change(tables: &mut Tables) -> Result<(), Failure> {
+fn try_due_change(tables: &mut Tables, parent: &Header) -> Result<(), Failure> {
     let Some(stored) = find(tables)? else { return Ok(()) };
     let Some(pending) = stored.notice.pending.filter(|pending| tables.seconds() >= pending.due_at) else {
         return Ok(());
     };
     let changes = governance::changes_of(tables, pending.proposal)?;
+    if tables.parent.rules().defers_changes_after_halts
+        && changes_committee(&changes)
+        && is_deferred(tables, parent, pending)?
+    {
+        return Ok(());
+    }
     let now = tables.version();
     match check_ending(tables, &changes, now) {
         Ok(ending) => {
+            if let Some(bytes) = stored.bytes.as_deref().filter(|_| witnesses::await_notice(tables, &changes)) {
+                let enacted = since(tables, stored.table, bytes)?;
+                witnesses::apply_unless_replaced(tables, &changes, enacted)?;
+            }
             let notice = Notice { seconds: pending.next_seconds, pending: None };
             Plan { ending, row: Some((stored, notice)) }.carry_out(tables)
         }
@@ -119,6 +149,27 @@ fn try_due_change(tables: &mut Tables) -> Result<(), Failure> {
         }
         Err(failure) => Err(failure),
     }
+}
+
+/// Whether a halt has ended so lately that the `pending` change, which is due, must still wait.
+fn is_deferred(tables: &Tables, parent: &Header, pending: PendingChange) -> Result<bool, StoreError> {
+    let date_at = |height: u64| match height == parent.height.0 {
+        true => Ok(Some(parent.time)),
+        false => tables.parent.date_at(Height(height)),
+    };
+    let oldest = parent.height.0.saturating_sub(DEFERRED_BLOCKS_MAX - 1);
+    if date_at(oldest)?.is_some_and(|date| date.int() / 1000 >= pending.due_at) {
+        return Ok(false);
+    }
+    let mut later = tables.time;
+    for height in (oldest..=parent.height.0).rev() {
+        let Some(date) = date_at(height)?.filter(|_| tables.time.since(later) < RUN_AFTER_HALT) else { break };
+        if later.since(date) >= HALT_MIN {
+            return Ok(true);
+        }
+        later = date;
+    }
+    Ok(false)
 }
 
 fn check_ending<'a>(

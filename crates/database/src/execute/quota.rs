@@ -18,7 +18,7 @@ use troth_model::{
     Cell, Governance, Height, KeyScope, Malformed, PublicKey, Quota, Reason, SignedTransaction, Statement, Timestamp,
     Transaction, Version,
     row::{self, Cells},
-    system::{headers, quotas},
+    system::quotas,
 };
 use troth_trie::StoreError;
 
@@ -301,11 +301,8 @@ impl<'a> Ledger<'a> {
         if self.scoped(signer, key)?.is_some_and(|(scoped, _)| scoped.usage.height >= start) {
             return Ok(true);
         }
-        let like = [Cell::Null, Cell::Null, Cell::Int(start.0 as i64)];
-        let Some(header) = self.parent.find(headers::TABLE, &like)? else { return Ok(true) };
-        let cells = row::decode(&self.parent.catalogue().tables()[usize::from(headers::TABLE.0)], &header)?;
-        let then = row::cell(&cells, headers::TIME_MS).int().ok_or(Malformed("header"))?;
-        Ok(self.bar(signer, key, Timestamp(then as u64))?.is_none())
+        let Some(then) = self.parent.date_at(start)? else { return Ok(true) };
+        Ok(self.bar(signer, key, then)?.is_none())
     }
 
     /// Writes the row of each member and key that has paid, and of each member with a new quota.

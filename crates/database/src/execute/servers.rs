@@ -9,8 +9,8 @@ use super::{
 use crate::{State, choose::Sought, schema::EpochTables};
 use std::sync::Arc;
 use troth_model::{
-    Announcement, Cell, Committee, Condition, EpochChange, EpochConfig, Era, Governance, Malformed, PublicKey, Reason,
-    ServerRecord, SignedTransaction, Statement, Transaction, Value, Version, row, system::servers,
+    Announcement, Cell, Change, Committee, Condition, EpochChange, EpochConfig, Era, Governance, Malformed, PublicKey,
+    Reason, ServerRecord, SignedTransaction, Statement, Transaction, Value, Version, row, system::servers,
 };
 use troth_trie::StoreError;
 
@@ -153,6 +153,10 @@ pub(super) fn apply(tables: &mut Tables, ids: EpochTables, change: &EpochChange)
         }
     }
     Ok(())
+}
+
+pub(super) fn changes_committee(changes: &[Change]) -> bool {
+    changes.iter().filter_map(Change::epoch).any(|change| !change.added.is_empty() || !change.dropped.is_empty())
 }
 
 fn config_after(

@@ -1,6 +1,6 @@
 //! The row of `troth_witnesses`.
 
-use super::{Failure, epochs, keys, members, tables::Tables};
+use super::{Failure, epochs, keys, members, servers, tables::Tables};
 use crate::State;
 use std::sync::Arc;
 use troth_model::{Change, Condition, Malformed, Reason, TableId, Version, WitnessList, row};
@@ -54,6 +54,18 @@ pub(super) fn apply(tables: &mut Tables, changes: &[Change]) -> Result<(), Failu
         tables.remove(id, &old.bytes)?;
     }
     list.with_row(tables.version(), |row| tables.add(id, row))
+}
+
+/// Whether the list among `changes` must wait if they do. Its bound was checked against the committee that they lead to, and may
+/// need every disk of today's.
+pub(super) fn await_notice(tables: &Tables, changes: &[Change]) -> bool {
+    tables.parent.rules().witnesses_await_notice && servers::changes_committee(changes)
+}
+
+/// Makes a change that has waited since it was `enacted`, unless the members have agreed on another list meanwhile.
+pub(super) fn apply_unless_replaced(tables: &mut Tables, changes: &[Change], enacted: Version) -> Result<(), Failure> {
+    let Some(id) = tables.schema().witnesses else { return Ok(()) };
+    if find(tables, id)?.is_some_and(|newer| newer.since > enacted) { Ok(()) } else { apply(tables, changes) }
 }
 
 fn find(tables: &mut Tables, id: TableId) -> Result<Option<Stored>, Failure> {

@@ -38,10 +38,13 @@ impl Annotations {
     /// Takes its name and its comments from a view. It keeps its id and its query, which later views may use, and the
     /// hash of its name, by which whatever takes that name is dated.
     pub fn drop_view(&mut self, name: &str) {
-        for view in self.views.iter_mut().filter(|view| view.name == name) {
-            view.give_role(Role::former_name(name));
-            view.name.clear();
-        }
+        self.views.iter_mut().filter(|view| view.name == name).for_each(|view| view.give_role(Role::former_name(name)));
+        self.forget_view(name);
+    }
+
+    /// The same, but it keeps no record of the name, and so never lengthens the catalogue.
+    pub(super) fn forget_view(&mut self, name: &str) {
+        self.views.iter_mut().filter(|view| view.name == name).for_each(|view| view.name.clear());
         self.comments.retain(|comment| comment.relation != name);
     }
 

@@ -5,7 +5,7 @@
 
 use super::change::drop_index;
 use crate::{
-    Catalogue, Cell, Condition, IndexState, Malformed, Reason, Table, TableId, row,
+    Catalogue, Cell, Condition, IndexState, Malformed, Reason, Table, TableId, Value, row,
     system::jobs::{CURSOR, DETAIL, KIND, NUMBER, ROWS_DONE, ROWS_TOTAL, STATUS, SUBJECT, TABLE_ID, TABLE_NAME},
     wire,
 };
@@ -28,6 +28,7 @@ pub struct Job {
     /// A constraint fails without one if the index that it needs could not be built.
     pub failure: Option<Reason>,
     /// The era of the last row that was read, and then its key in the primary index. It is empty before the first.
+    /// A constraint that has failed under rules 5 has the [primary key of the row](Self::failed_row) here instead.
     pub cursor: Vec<u8>,
 }
 
@@ -130,6 +131,20 @@ impl Job {
         found.ok_or(Malformed("job: its table does not exist"))
     }
 
+    /// Records which `row` has broken the constraint, since the reason withholds its text.
+    pub fn note_failed_row(&mut self, table: &Table, row: &[Cell]) {
+        let key = Vec::from_iter(table.primary_key.iter().map(|&column| row::cell(row, column).to_value()));
+        self.cursor = wire::encode(&key);
+    }
+
+    /// Selects that row in the job's `table`, if the reason withholds any of its text.
+    pub fn failed_row(&self, table: &Table) -> Option<Condition> {
+        self.failure.clone().filter(|_| self.kind == JobKind::Constraint)?.has_withheld_text().then_some(())?;
+        let key: Vec<Value> = wire::decode(&self.cursor, row::BYTES_MAX, "key of a row").ok()?;
+        let equal = |(&column, value)| Condition::equal(column, value);
+        Some(Condition::And(table.primary_key.iter().zip(key).map(equal).collect()))
+    }
+
     /// The place of the index that the job builds.
     pub fn index_in(&self, table: &Table) -> Result<u8, Malformed> {
         let mut indexes = table.indexes.iter();
@@ -164,6 +179,16 @@ impl Job {
                 }
             }
         }
-        catalogue.evolve_with(catalogue.rules(), tables, annotations).map_err(|_| Malformed("catalogue after a job"))
+        // The record of a failed view's name can be longer than the name. A job must end even if the catalogue has no room for it.
+        let without_record = |tables| {
+            let mut annotations = catalogue.annotations().clone();
+            annotations.forget_view(&self.name);
+            catalogue.evolve_with(catalogue.rules(), tables, annotations)
+        };
+        let concluded = match catalogue.evolve_with(catalogue.rules(), tables.clone(), annotations) {
+            Err(_) if self.kind == JobKind::View && !is_done => without_record(tables),
+            concluded => concluded,
+        };
+        concluded.map_err(|_| Malformed("catalogue after a job"))
     }
 }

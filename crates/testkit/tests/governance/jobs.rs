@@ -410,3 +410,18 @@ fn the_first_releases_tables_become_those_of_todays_schema_file() {
         assert_eq!(network.chain.catalogue().find(&table.name).unwrap().1, table);
     }
 }
+
+#[test]
+fn a_failed_job_keeps_no_text_that_an_erasure_would_miss() {
+    let shows_text = |rules| {
+        let mut network = Network::under(rules);
+        assert_eq!(network.run(1, "INSERT INTO notes VALUES (1, 1, 'Bob Smith'), (2, 1, 'Bob Smith')"), COMMITTED);
+        network.pass("ALTER TABLE notes ADD UNIQUE (memo)");
+        network.finish_jobs();
+        network.pass("ERASE memo FROM notes WHERE id IN (1, 2)");
+        let details = network.rows("SELECT detail FROM troth_jobs WHERE reason = 'unique_violation'");
+        assert_eq!(details.len(), 1);
+        details[0].contains(&String::from_iter("Bob Smith".bytes().map(|byte| format!("{byte:02x}"))))
+    };
+    assert_eq!([Rules::V4, Rules::V5].map(shows_text), [true, false]);
+}

@@ -398,3 +398,24 @@ fn a_query_returns_to_its_height_if_it_begins_again_under_another_catalogue() {
         }
     }
 }
+
+#[test]
+fn a_job_can_fail_although_the_catalogue_has_no_room_to_record_the_name_of_its_view() {
+    let view = |padding| {
+        format!(
+            "CREATE MATERIALIZED VIEW v AS SELECT memo, /* {} */ count(*) FROM gifts GROUP BY 1",
+            "x".repeat(padding)
+        )
+    };
+    let with_view = |padding| {
+        let mut network = network(&format!("COMMENT ON TABLE gifts IS '{}';", "x".repeat(1_025_000)), 1);
+        assert_eq!(network.run(1, &format!("UPDATE gifts SET memo = '{}'", "x".repeat(600))), COMMITTED);
+        network.pass(&view(padding));
+        network
+    };
+    let mut network = with_view(Catalogue::BYTES_MAX - with_view(0).chain.catalogue().bytes().len());
+    assert_eq!(network.chain.catalogue().bytes().len(), Catalogue::BYTES_MAX);
+    network.finish_jobs();
+    assert_eq!(network.rows(JOBS), ["v failed index_key_too_large"]);
+    assert!(network.chain.catalogue().annotations().view("v").is_none());
+}

@@ -22,7 +22,13 @@ impl Network {
         format!("DROP SERVER '{}'", self.validator(validator).public())
     }
 
+    /// The chain runs meanwhile, with a block each second.
     fn epoch_after(&mut self, seconds: u64) -> u64 {
+        (0..seconds).for_each(|_| self.wait(Duration::from_secs(1)));
+        self.chain.trust.epoch()
+    }
+
+    fn epoch_after_halt(&mut self, seconds: u64) -> u64 {
         self.wait(Duration::from_secs(seconds));
         self.chain.trust.epoch()
     }
@@ -79,8 +85,32 @@ fn a_change_whose_newcomer_has_fallen_silent_meanwhile_is_given_up() {
     let id = network.approved(&replacement(&network.validator(3), &new));
     network.announce(&new, at("new.example")).unwrap();
     assert_eq!(network.enact(id), COMMITTED);
-    assert_eq!(network.epoch_after(Announcement::LIFE.as_secs() + 2), 0);
+    assert_eq!([network.epoch_after_halt(Announcement::LIFE.as_secs() + 2), network.epoch_after(20)], [0, 0]);
     assert_eq!(network.rows(ROW), ["300 -1 server_not_ready"]);
+}
+
+#[test]
+fn a_change_of_validators_that_falls_due_in_a_halt_or_just_after_it_waits_until_the_chain_has_run_for_20_s() {
+    for (halt, run) in [(1000, 19), (295, 19), (270, 30)] {
+        let mut network = with_notice(300);
+        network.pass(&network.drop_of(0));
+        assert_eq!(
+            [network.epoch_after_halt(halt), network.epoch_after(run), network.epoch_after(1)],
+            [0, 0, 1],
+            "{halt}"
+        );
+    }
+    let mut network = Network::under(Rules::V4);
+    network.pass("SET NOTICE 300 SECONDS");
+    network.pass(&network.drop_of(0));
+    assert_eq!(network.epoch_after_halt(1000), 1, "rules 4 are frozen");
+}
+
+#[test]
+fn leaders_that_keep_stalling_the_chain_put_their_removal_off_for_only_so_many_blocks() {
+    let mut network = with_notice(1);
+    network.pass(&network.drop_of(0));
+    assert_eq!((0..200).position(|_| network.epoch_after_halt(3) == 1), Some(120));
 }
 
 #[test]

@@ -59,3 +59,17 @@ fn a_running_network_lists_witnesses_once_it_has_voted_for_the_rules() {
     network.pass(&set(&[90], 5));
     assert_eq!(network.chain.state().witnesses().unwrap().whole_disks_needed(12), Some(9));
 }
+
+#[test]
+fn a_list_waits_with_its_change_of_validators_and_gives_way_to_a_later_one() {
+    for (meanwhile, in_the_end) in [(None, 6), (Some(set(&[92], 4)), 4)] {
+        let mut network = Network::new();
+        let tolerated = |network: &Network| network.chain.state().witnesses().unwrap().tolerated;
+        network.pass(&format!("{} SET NOTICE 30 SECONDS", set(&[90], 5)));
+        network.pass(&format!("{} DROP SERVER '{}'", set(&[91], 6), network.validator(0).public()));
+        assert_eq!(tolerated(&network), 5);
+        meanwhile.iter().for_each(|changes| network.pass(changes));
+        (0..32).for_each(|_| network.wait(std::time::Duration::from_secs(1)));
+        assert_eq!((network.chain.trust.epoch(), tolerated(&network)), (1, in_the_end));
+    }
+}

@@ -5,18 +5,28 @@
 //! could confirm a guess with it.
 
 use super::{Columns, Reason, Sample};
-use crate::{Catalogue, Condition, Expression, RuleKind, Statement, Table, Transaction, Type, Value};
+use crate::{Catalogue, ColumnId, Condition, Expression, RuleKind, Statement, Table, Transaction, Type, Value};
 
 impl Reason {
     /// Replaces the text and the bytes in the reason for which `transaction` has failed.
     pub fn withhold_text(&mut self, catalogue: &Catalogue, transaction: &Transaction) {
-        let texts = texts_of(transaction);
+        self.withhold(catalogue, &texts_of(transaction), |table, column| {
+            matches!(table.columns[column.index()].kind, Type::Text { .. } | Type::Char { .. } | Type::Bytes)
+        });
+    }
+
+    /// The same for a job, whose reason quotes a stored row. That row's primary key can never be erased, so it stays.
+    pub fn withhold_erasable_text(&mut self, catalogue: &Catalogue) {
+        self.withhold(catalogue, &[], Table::holds_free_text);
+    }
+
+    fn withhold(&mut self, catalogue: &Catalogue, texts: &[&[u8]], is_withheld: fn(&Table, ColumnId) -> bool) {
         let table = self.table_of_key(catalogue);
         // The schema has the labels of enumerations, and dates and UUIDs are kept as numbers are.
         let is_kept = |name: &str| {
-            table.and_then(|table| Some((table, table.column(name)?))).is_some_and(|(table, column)| {
-                !matches!(table.columns[column.index()].kind, Type::Text { .. } | Type::Char { .. } | Type::Bytes)
-            })
+            table
+                .and_then(|table| Some((table, table.column(name)?)))
+                .is_some_and(|(table, column)| !is_withheld(table, column))
         };
         for (column, sample) in self.samples() {
             if let Sample::Text(start) | Sample::Bytes(start) = &*sample
@@ -27,6 +37,21 @@ impl Reason {
                 *sample = Sample::Withheld { place: texts.iter().position(is_source).map(|n| n as u32), is_binary };
             }
         }
+    }
+
+    /// Puts back what a job has withheld, as the `row` of its `table` has it now.
+    pub fn restore_text_of_row(&mut self, table: &Table, row: &[Value]) {
+        for (name, sample) in self.samples() {
+            if let Sample::Withheld { is_binary, .. } = *sample
+                && let Some(Value::Bytes(text)) = name.and_then(|name| row.get(table.column(name)?.index()))
+            {
+                *sample = Sample::of_bytes(text, is_binary);
+            }
+        }
+    }
+
+    pub(crate) fn has_withheld_text(mut self) -> bool {
+        self.samples().iter().any(|(_, sample)| matches!(sample, Sample::Withheld { .. }))
     }
 
     /// Puts back what has been withheld, as far as it came from `transaction`, whose reason this is.
