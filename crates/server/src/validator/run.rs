@@ -168,7 +168,6 @@ fn serve(
     };
     roles::check_history(dir, (roster, &attempts.record), &server, &limits, phones)?;
     server.advertise(roster.advertised());
-    crate::vote_record::restart_call::pass_to(&mut server, dir, &settings.timing)?;
     let service = server.service();
     roster.learn(&service.states.epochs, server.saved().1);
     let peers = authorised_peers(roster, key)?;
@@ -184,6 +183,8 @@ fn serve(
     // A newcomer's admission can come before it has seen its own announcement.
     voted.lock().clear_if_announced(key.public(), saved).map_err(folder::cannot("use", &dir.join(folder::VOTED)))?;
     voted.lock().note_start().map_err(folder::cannot("write in", &dir.join(folder::VOTED)))?;
+    // Opening the vote record has ended the call if its word had lapsed.
+    crate::vote_record::restart_call::pass_to(&mut server, dir, &settings.timing)?;
     phones.spawn(advise_while_restored(server.service(), dir.into()));
     let states = server.service().states;
     let is_stuck = move || !states.newest().is_ok_and(|newest| newest.published.elapsed() < peers::versions::PATIENCE);
