@@ -16,4 +16,6 @@ state: fixed
 
 **Cost.** An address that is dead costs 2 s, and 5 s if the file is outdated. The export then takes 2 s more, to ask the addresses that it has learnt. A retired quorum at a listed address can stop those programs until they get a newer file.
 
-**What still takes the first proof.** A validator that has its state, a running witness and `troth status` do, since a wait of 5 s for each dead leaver would delay every change of validators. None of them deletes or replaces anything on that.
+**What still takes the first proof.** A validator that has its state, a newcomer that has never voted, a running witness and `troth status` do, since a wait of 5 s for each dead leaver would delay every change of validators. None of them deletes or replaces anything on that.
+
+**What failed.** At first a newcomer awaited every address too. Replacing three dead validators then paused writes for 5.4 s, where a test allows 2 s.

@@ -156,6 +156,8 @@ impl Following<'_> {
             match (self.is_validator(), has_state) {
                 (true, true) => roster.refresh_briefly().await,
                 (true, false) => roster.refresh_after_loss().await?,
+                // The chain may be waiting for it, and `cluster join` has made its file by a survey of all.
+                (false, _) if self.operator.is_some_and(|operator| operator.is_newcomer()) => roster.keep_up().await,
                 (false, true) => roster.refresh().await,
                 (false, false) => roster.refresh_from_file().await?,
             }

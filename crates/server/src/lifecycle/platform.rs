@@ -9,7 +9,7 @@ use std::{any::Any, io, sync::Arc, time::Duration};
 use tokio::runtime::Runtime;
 use troth_database::State;
 use troth_model::{Genesis, PublicKey, SecretKey};
-use troth_node::{Server, Step};
+use troth_node::{Server, Step, VoteRecord};
 use troth_trie::Store;
 
 use crate::Error;
@@ -76,6 +76,8 @@ pub trait VoteFolder: Send {
     fn false_offers_max(&self) -> Option<usize>;
 
     fn allows_second_history(&self) -> bool;
+
+    fn vote_record(&self) -> VoteRecord;
 
     fn binding_step(&self) -> Step;
 

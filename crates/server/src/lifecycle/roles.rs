@@ -17,7 +17,7 @@ use tokio::{
 use troth_client::{LightClient, Limits};
 use troth_model::{Genesis, Height, PublicKey, SecretKey};
 use troth_node::{
-    Error as NodeError, Server, Service,
+    Error as NodeError, Server, Service, Step, VoteRecord,
     announcer::{self, Advertised},
     history::FinalBlock,
 };
@@ -53,6 +53,11 @@ pub struct Operator<'a> {
 }
 
 impl Operator<'_> {
+    /// Whether it is a candidate whose genuine record shows that it has never voted, and so has lost nothing.
+    pub fn is_newcomer(&self) -> bool {
+        self.candidate.is_some_and(|voted| voted.lock().vote_record() == VoteRecord::Last(Step::default()))
+    }
+
     /// Keeps the server's row in `troth_servers` up to date, for as long as `runtime` runs.
     pub fn announce(&self, runtime: &Runtime, service: &Service, advertised: Advertised) {
         let (service, key) = (service.clone(), self.key.clone());

@@ -15,7 +15,7 @@ use std::{
 use tokio::runtime::Runtime;
 use troth_database::State;
 use troth_model::PublicKey;
-use troth_node::{Error as NodeError, LogFailure, Step};
+use troth_node::{Error as NodeError, LogFailure, Step, VoteRecord};
 use troth_trie::{DiskStore, Store};
 
 use crate::{
@@ -157,6 +157,10 @@ impl VoteFolder for VoteRecordFolder {
 
     fn allows_second_history(&self) -> bool {
         self.allows_second_history()
+    }
+
+    fn vote_record(&self) -> VoteRecord {
+        self.vote_record()
     }
 
     fn binding_step(&self) -> Step {

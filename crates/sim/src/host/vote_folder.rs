@@ -51,6 +51,10 @@ impl VoteFolder for SimulatedVoteFolder {
         false
     }
 
+    fn vote_record(&self) -> troth_node::VoteRecord {
+        self.voted.lock().record
+    }
+
     /// No story has a second history.
     fn binding_step(&self) -> troth_node::Step {
         troth_node::Step::default()

@@ -195,6 +195,8 @@ fn assert_vetoes_a_rollback_across_a_restart(ends_an_epoch: bool) {
     wait_for_blocks(&site, 40);
     site.kill(0..4);
     take_snapshots(&site, 0..4);
+    (0..4).for_each(|server| site.serve(server));
+    (0..4).for_each(|server| until_ready(&site, server));
     restart(&mut site, 4, from);
     tell_all(&site);
     start_witness(&mut site);
