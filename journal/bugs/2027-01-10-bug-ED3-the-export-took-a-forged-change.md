@@ -18,4 +18,4 @@ state: fixed
 
 **What still takes the first proof.** A validator that has its state, a newcomer that has never voted, a running witness and `troth status` do, since a wait of 5 s for each dead leaver would delay every change of validators. None of them deletes or replaces anything on that.
 
-**What failed.** At first a newcomer awaited every address too. Replacing three dead validators then paused writes for 5.4 s, where a test allows 2 s.
+**What failed.** At first a newcomer awaited every address too. Replacing three dead validators then paused writes for 5.4 s, where a test allows 2 s. The survey also counted a server's own proofs as an answer, so a mirror whose `servers.json` was of a history that had been given up could not join the next.

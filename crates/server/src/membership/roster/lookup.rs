@@ -51,7 +51,7 @@ impl Roster {
 
     /// Fails unless every address that answers agrees on how the epochs since `network.json` have ended.
     pub async fn confirm(&self) -> Result<(), Error> {
-        self.survey(self.file_epoch(), Awaited::All).await.map(drop)
+        self.survey(self.file_epoch(), Awaited::All).await?.uncontradicted().map(drop)
     }
 
     async fn refresh_from(&self, from: u64, awaited: Awaited) -> Result<(), Error> {
@@ -133,7 +133,7 @@ impl Roster {
         let from = self.trust().epoch();
         loop {
             let trust = self.trust();
-            let Round { denials, was_too_short, .. } = self.survey(from, Awaited::All).await?;
+            let Round { denials, was_too_short, .. } = self.survey(from, Awaited::All).await?.uncontradicted()?;
             if was_too_short || self.trust().epoch() > trust.epoch() {
                 continue;
             }

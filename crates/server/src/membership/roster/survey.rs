@@ -10,7 +10,7 @@ use troth_client::{Call, Servers};
 use troth_model::{EpochProof, Reply};
 use troth_verify::{Rejection, TrustAnchor};
 
-use super::Roster;
+use super::{Roster, continues, shared_epochs};
 use crate::Error;
 
 /// How long an address has for each batch of proofs. These are the times of a client's cross-check: the second holds once an
@@ -42,6 +42,15 @@ pub(super) struct Round {
     pub tells_of_move: bool,
     /// Whether the next round will wait longer.
     pub was_too_short: bool,
+    /// An epoch that the roster has seen end in another way than the addresses prove. Its own may have been given up, or forged.
+    pub contradicted: Option<u64>,
+}
+
+impl Round {
+    /// Fails if the roster's own proofs have a rival.
+    pub fn uncontradicted(self) -> Result<Self, Error> {
+        self.contradicted.map_or(Ok(self), |epoch| Err(Error::RivalEpochs(epoch)))
+    }
 }
 
 /// The longest chain of proofs that has been shown.
@@ -58,7 +67,7 @@ impl Roster {
         let (known, servers) = (self.trust(), self.everyone()?);
         let (addresses, validators, faults) =
             (servers.urls().len(), known.committee().0.len(), known.committee().faults());
-        let mut chain = Chain { trust: (*known).clone(), from, is_disputed: false };
+        let mut chain = Chain { trust: known.as_of(from), from, is_disputed: false };
         let (mut round, mut answered) = (Round::default(), 0);
         // The addresses that have yet to send their last proof, and whether a call to each has failed.
         let mut open = vec![Some(false); addresses];
@@ -66,7 +75,7 @@ impl Roster {
         let mut replies = FuturesUnordered::from_iter((0..addresses).map(|server| ask(server, from, Duration::ZERO)));
         let mut asked_at = Instant::now();
         loop {
-            let is_behind = chain.trust.epoch_start() != known.epoch_start();
+            let is_behind = !continues(&known, &chain.trust);
             let has_heard_all_but = |spared| answered + spared >= addresses || !open.contains(&Some(false));
             let is_enough = match awaited {
                 Awaited::FirstProof { spared } => is_behind || has_heard_all_but(spared),
@@ -108,8 +117,13 @@ impl Roster {
             round.denials += usize::from(server < validators && ends_as_known);
             round.tells_of_move |= moved_at > 0;
         }
-        // Gossip may have brought proofs meanwhile.
-        chain.take(self.trust().proofs())?;
+        let own = self.trust();
+        let shared = shared_epochs(&own, &chain.trust);
+        round.contradicted = (from..own.epoch().min(chain.trust.epoch())).contains(&shared).then_some(shared);
+        // Gossip may have brought such a proof meanwhile.
+        if round.contradicted >= Some(known.epoch()) {
+            return Err(Error::RivalEpochs(shared));
+        }
         if let Some(restart) = chain.trust.restart_since(from).filter(|_| chain.is_disputed && awaited == Awaited::All)
         {
             return Err(Error::Restarted(restart));
@@ -208,7 +222,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_forged_change_that_a_server_has_followed_is_not_confirmed() {
-        let roster = Roster::in_memory(&file_beside(ended(2).1).await).unwrap();
+        let roster = Roster::in_memory(&file_beside(Vec::new()).await).unwrap();
         roster.follow(&EpochProof::decode_all(&ended(2).1).unwrap());
         assert!(matches!(roster.confirm().await, Err(Error::RivalEpochs(0))));
     }
