@@ -92,6 +92,8 @@ pub struct Rules {
     pub defers_changes_after_halts: bool,
     /// Whether a list of witnesses waits for the notice together with the change of the committee that it comes with.
     pub witnesses_await_notice: bool,
+    /// Whether an approval takes the place of a revocation in its own transaction. Otherwise both stay, as one version.
+    pub approvals_undo_revocations: bool,
     /// Whether the reason for which a job has failed leaves out text that could be erased from its row.
     pub withholds_text_from_jobs: bool,
     /// A transaction that needs more work units is rejected.
@@ -168,6 +170,7 @@ impl Rules {
         has_alterations: false,
         defers_changes_after_halts: false,
         witnesses_await_notice: false,
+        approvals_undo_revocations: false,
         withholds_text_from_jobs: false,
         transaction_work_max: 600_000,
         extra_change_work: 0,
@@ -251,6 +254,7 @@ impl Rules {
         version: 5,
         defers_changes_after_halts: true,
         witnesses_await_notice: true,
+        approvals_undo_revocations: true,
         withholds_text_from_jobs: true,
         ..*Self::V4
     };

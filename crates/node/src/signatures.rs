@@ -6,7 +6,8 @@
 use parking_lot::{Mutex, MutexGuard};
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
-use troth_model::{Malformed, Rules, SignedTransaction};
+use std::collections::BTreeSet;
+use troth_model::{Governance, Malformed, Rules, SignedTransaction, Statement, Vote};
 
 use crate::mempool::Mempool;
 
@@ -59,8 +60,35 @@ pub fn check_well_formed(transaction: &SignedTransaction) -> Result<(), Malforme
     transaction.check_well_formed()
 }
 
-/// Whether `rules` allow all the statements of a good transaction.
+/// Whether a good transaction may enter a mempool under `rules`. That is stricter than what makes a block valid, since
+/// validators of earlier releases must judge blocks alike.
 pub fn check_allowed_by(rules: &Rules, transaction: &SignedTransaction) -> Result<(), Malformed> {
+    check_valid_under(rules, transaction)?;
+    if rules.has_revocable_votes && !rules.approvals_undo_revocations && approves_after_revoking(transaction) {
+        return Err(Malformed(
+            "transaction: before version 5 of the rules, APPROVE cannot follow REVOKE APPROVAL in one",
+        ));
+    }
+    Ok(())
+}
+
+/// Rules 3 and 4 would store two versions under one key, which no copy of the state can reproduce.
+fn approves_after_revoking(transaction: &SignedTransaction) -> bool {
+    let (_turn, mut revoked) = (turn_to_decode(transaction), BTreeSet::new());
+    transaction.transaction().statements.iter().any(|statement| match statement {
+        Statement::Govern(Governance::RevokeVote(Vote::Approval { proposal })) => {
+            revoked.insert(*proposal);
+            false
+        }
+        Statement::Govern(Governance::Approve { proposal, relayed }) => {
+            relayed.is_empty() && revoked.contains(proposal)
+        }
+        _ => false,
+    })
+}
+
+/// Whether `rules` allow all the statements of a good transaction.
+pub fn check_valid_under(rules: &Rules, transaction: &SignedTransaction) -> Result<(), Malformed> {
     let _turn = (!rules.allows_every_statement()).then(|| turn_to_decode(transaction));
     transaction.check_allowed_by(rules)
 }
@@ -148,5 +176,25 @@ mod tests {
         for (range, expected) in [(0..0, true), (128..256, true), (128..257, false), (6..200, false)] {
             assert_eq!(all_good(&all[range], &mut rand::rng()), expected);
         }
+    }
+}
+
+#[test]
+fn older_rules_keep_an_approval_that_follows_its_revocation_out_of_mempools_but_not_out_of_blocks() {
+    let (key, proposal) = (troth_model::SecretKey::from_seed([9; 32]), troth_model::Hash([1; 32]));
+    let votes =
+        [Governance::RevokeVote(Vote::Approval { proposal }), Governance::Approve { proposal, relayed: Vec::new() }];
+    let [revoking_first, approving_first] = [[0, 1], [1, 0]].map(|order| {
+        let statements = order.map(|place| Statement::Govern(votes[place].clone())).into();
+        let transaction = troth_model::Transaction {
+            signer: key.public(),
+            statements,
+            ..crate::fixtures::transaction(1).transaction()
+        };
+        transaction.sign(troth_model::History::from(proposal), &key)
+    });
+    for (rules, is_taken) in [(Rules::V3, false), (Rules::V4, false), (Rules::V5, true)] {
+        assert_eq!(check_allowed_by(rules, &revoking_first).is_ok(), is_taken);
+        assert!(check_valid_under(rules, &revoking_first).is_ok() && check_allowed_by(rules, &approving_first).is_ok());
     }
 }

@@ -4,7 +4,9 @@
 
 use super::{Failure, keys, tables::Tables};
 use crate::{choose::Sought, schema::GovernanceTables};
-use troth_model::{Cell, Condition, Era, Hash, Malformed, PublicKey, Reason, Signature, Value, row, system::approvals};
+use troth_model::{
+    Cell, ColumnId, Condition, Era, Hash, Malformed, PublicKey, Reason, Signature, Value, row, system::approvals,
+};
 
 /// A member has one row for each proposal, so no member can make an `ENACT` costly. Approving again changes nothing.
 pub fn store(
@@ -30,7 +32,21 @@ pub fn store(
         }
         tables.remove(ids.approvals, &earlier)?;
     }
+    if tables.parent.rules().approvals_undo_revocations {
+        forget_own_revocation(tables, ids, vote_by(member, key, id))?;
+    }
     tables.add(ids.approvals, &row)
+}
+
+/// Deletes the version of `vote` that this very transaction has put into the history. The new row would have the same key
+/// there once it ends.
+fn forget_own_revocation(tables: &mut Tables, ids: GovernanceTables, vote: Condition) -> Result<(), Failure> {
+    let own = Condition::And(vec![vote, Condition::equal(ColumnId::SINCE, tables.version().0.into())]);
+    let table = tables.table(ids.approvals)?;
+    for bytes in tables.search(ids.approvals, Era::History, Sought::Rows(&own))?.rows(&own, 1)? {
+        tables.change(ids.approvals, Era::History, &row::decode(table, &bytes)?, &bytes, true)?;
+    }
+    Ok(())
 }
 
 pub fn revoke(tables: &mut Tables, ids: GovernanceTables, id: Hash, key: PublicKey) -> Result<(), Failure> {

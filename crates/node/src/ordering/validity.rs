@@ -44,7 +44,7 @@ pub fn check(
     if !are_signed(block.transactions(), mempool, random) {
         return Err(Flaw::Signature);
     }
-    let is_allowed = |transaction| signatures::check_allowed_by(rules, transaction).is_ok();
+    let is_allowed = |transaction| signatures::check_valid_under(rules, transaction).is_ok();
     if block.transactions().iter().all(is_allowed) { Ok(()) } else { Err(Flaw::NewerStatement) }
 }
 

@@ -62,3 +62,16 @@ fn no_block_of_earlier_rules_may_hold_such_a_revocation() {
     let refusal = troth_sql::parse(&sql, &[], &catalogue(Rules::V2)).unwrap_err();
     assert!(refusal.may_be_outdated && refusal.to_string().contains("version 3 of the rules"), "{refusal}");
 }
+
+#[test]
+fn a_vote_that_is_revoked_and_given_again_in_one_transaction_is_one_version() {
+    let mut network = Network::new();
+    let id = network.propose(RAISE);
+    let (approve, revoke) = (format!("APPROVE '{id}';"), format!("REVOKE APPROVAL '{id}';"));
+    let versions = "SELECT count(*) FROM troth_approvals FOR SYSTEM_TIME ALL";
+    for statements in [(revoke.clone() + &approve).repeat(2), revoke] {
+        assert_eq!(network.run(5, &statements), COMMITTED);
+        assert_eq!(network.rows(versions), ["1"]);
+    }
+    assert_eq!(network.relay(id, 5..6), "invalid_approval");
+}
