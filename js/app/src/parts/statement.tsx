@@ -4,6 +4,7 @@ import { useCell } from "../cell";
 import { type Ask, useChecked } from "../checked";
 import { elapsedMs } from "../clock";
 import { draftOf, type Fields } from "../draft";
+import { isErased, shownMemo, shownName } from "../erasure";
 import { condition, FIELDS, type Filter, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
 import { type EntryNames, type Naming, withCharityNames, withNames } from "../names";
@@ -265,7 +266,7 @@ function Entries({ rows, funds, reversals, marks }: List & { marks?: Map<bigint,
 }
 
 export function EntryLine({
-  entry: { kind, amount, party, memo },
+  entry: { kind, amount, party, memo, category: categoryId },
   fund,
   names: { payee, category } = {},
   mark,
@@ -283,13 +284,14 @@ export function EntryLine({
   return (
     <>
       <span class="what">
-        <bdi class="memo">{memo.trim() || noun}</bdi>
+        <bdi class="memo">{shownMemo(memo).trim() || noun}</bdi>
         <span class="quiet small">
           {amount < 0n ? `Reversal of a ${kind}` : noun}
-          {payee ? <Named lead=" to " {...payee} /> : about}
-          {category && <Named lead=" · " {...category} />}
+          {payee ? <Named lead=" to " number={`payee ${party}`} {...payee} /> : about}
+          {category && <Named lead=" · " number={`category ${categoryId}`} {...category} />}
         </span>
         {mark && <Tag mark={mark} />}
+        {isErased(memo) && <Tag mark="Erased" />}
         {isReversed && <Tag mark="Reversed" />}
         {fund && <FundLabel fund={fund} />}
       </span>
@@ -298,11 +300,11 @@ export function EntryLine({
   );
 }
 
-function Named({ lead, name, isLate, now }: Naming & { lead: string }) {
+function Named({ lead, number, name, isLate, now }: Naming & { lead: string; number: string }) {
   return (
     <>
       {lead}
-      <bdi>{name}</bdi>
+      <bdi>{shownName(number, name)}</bdi>
       {(isLate || now) && <b> ({isLate ? "named later" : "since renamed"})</b>}
     </>
   );
