@@ -348,7 +348,9 @@ impl<'a> Rehearsal<'a> {
         &mut self.loaded.push_mut((id, unknown)).1
     }
 
-    fn put(&mut self, id: TableId, key: Vec<Value>, row: Row) {
+    fn put(&mut self, id: TableId, key: Vec<Value>, mut row: Row) {
+        // The table may have gained columns since an earlier statement met the row.
+        row.extend(self.table(id).columns.iter().skip(row.len()).map(|column| column.fill.clone()));
         self.live.insert((id.0.into(), key), Some(self.rows.len()));
         self.rows.push(row);
     }

@@ -94,6 +94,24 @@ fn an_upsert_that_is_planned_again_keeps_its_ids_and_its_transactions_writes() {
 }
 
 #[test]
+fn a_transaction_writes_its_own_row_again_after_the_table_has_gained_a_column() {
+    for write in [
+        "UPDATE gifts SET donor = 'cy' WHERE id = 2",
+        "UPDATE gifts SET donor = upper(donor) RETURNING *",
+        "DELETE FROM gifts WHERE id = 2 RETURNING *",
+        "INSERT INTO gifts VALUES (2, 'cy') ON CONFLICT (id) DO UPDATE SET donor = 'di' RETURNING *",
+    ] {
+        let mut network = with_a_gift();
+        let mut session = network.begin_by(network.chain.catalogue(), "INSERT INTO gifts VALUES (2, 'ben')");
+        network.pass("ALTER TABLE gifts ADD extra INT");
+        for sql in [write, "SELECT * FROM gifts ORDER BY extra"] {
+            network.run_by(network.chain.catalogue(), &mut session, sql).unwrap();
+        }
+        assert_eq!(network.commit(session), COMMITTED, "{write}");
+    }
+}
+
+#[test]
 fn do_nothing_goes_by_a_unique_whose_job_is_pending_and_aborts_if_that_job_fails() {
     let mut network = Network::new();
     network.run(1, "INSERT INTO notes VALUES (1, 1), (2, 1)");
