@@ -319,8 +319,8 @@ impl PagedQuery {
             self.check_plan(&reply.catalogue)?;
         }
         if self.shared.dated.is_none() && self.attempt_of(server).is_none_or(|own| own.dated.is_none()) {
-            self.follow_catalogue(&reply.catalogue)?;
-            if self.shared.answer.next_query() != Some(&reply.value.asked) {
+            let lacks_ids = self.follow_catalogue(&reply.catalogue)?;
+            if lacks_ids || self.shared.answer.next_query() != Some(&reply.value.asked) {
                 self.has_tried_caches = false;
                 self.page.failures.append(&mut reply.warrant.failures);
                 return Ok(());

@@ -69,6 +69,16 @@ impl PlannedWrite {
         let Stage::Resolved { statements, guarded, .. } = &self.stage else { return None };
         Some(guarded.as_ref().filter(|_| takes_guarded).unwrap_or(statements))
     }
+
+    /// Takes over the ids that were reserved for an `earlier` plan of the same write, if it wants the same ones.
+    fn keep_ids_of(&mut self, earlier: &Self) {
+        if let Stage::Generating { wanted, reserved } = &mut self.stage
+            && let Stage::Generating { wanted: wanted_before, reserved: reserved_before } = &earlier.stage
+            && wanted == wanted_before
+        {
+            reserved.clone_from(reserved_before);
+        }
+    }
 }
 
 impl PagedQuery {
@@ -188,7 +198,9 @@ impl PagedQuery {
             Stage::Committed(version) => Self::returned_by(plan, version),
             _ => {
                 let writes = self.earlier_writes.as_deref().unwrap_or_default();
-                Self::resolving(plan, write.signing.clone(), write.height, writes, catalogue)?
+                let mut fresh = Self::resolving(plan, write.signing.clone(), write.height, writes, catalogue)?;
+                fresh.write.iter_mut().for_each(|fresh| fresh.keep_ids_of(write));
+                fresh
             }
         }))
     }

@@ -36,8 +36,10 @@ impl PagedQuery {
     }
 
     /// Starts again if the plan was made by another catalogue. No page may have been shared yet.
-    pub(super) fn follow_catalogue(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
-        let Some(Self { shared, write, .. }) = self.replanned(catalogue)? else { return Ok(()) };
+    ///
+    /// Returns whether it has become a write that must reserve ids before it takes a reply.
+    pub(super) fn follow_catalogue(&mut self, catalogue: &Catalogue) -> Result<bool, AnswerError> {
+        let Some(Self { shared, write, .. }) = self.replanned(catalogue)? else { return Ok(false) };
         let mut shared = Arc::unwrap_or_clone(shared);
         let budget = AnswerBudget { proof_bytes: self.shared.answer.budget().proof_bytes, ..shared.answer.budget() };
         shared.answer = shared.answer.within(budget);
@@ -45,7 +47,7 @@ impl PagedQuery {
         while let Some((owner, _)) = self.attempts.pop() {
             self.shares.evict(owner);
         }
-        Ok(())
+        Ok(self.write.is_some() && self.wanted_ids().is_some())
     }
 
     /// The same statement under `catalogue`, before its first reply. It is `None` if the present plan stands.

@@ -4,8 +4,8 @@ use crate::{commit, expect, governed, shown};
 use std::time::Duration;
 use troth_client::{Action, Session, TransactionBody, WantedIds};
 use troth_model::{
-    ColumnId, Condition, Datum, Ending, Expression, Function, GeneratedColumn, Hash, Reason, Rules, SignedTransaction,
-    Statement, Transaction, Upsert, Value,
+    Approval, Catalogue, ColumnId, Condition, Datum, Ending, Expression, Function, GeneratedColumn, Hash, Reason,
+    Rules, SignedTransaction, Statement, Transaction, Upsert, Value,
 };
 use troth_sql::{Schema, Writer};
 use troth_testkit::{Ran, TestChain};
@@ -37,7 +37,12 @@ impl Client {
     }
 
     fn run(&mut self, chain: &mut TestChain, sql: &str) -> String {
-        let action = self.session.read(sql, &[], chain.catalogue()).unwrap_or_else(|error| panic!("{sql}: {error}"));
+        self.run_by(&chain.catalogue().clone(), chain, sql)
+    }
+
+    /// For a client that has yet to hear of any change since the `known` catalogue.
+    fn run_by(&mut self, known: &Catalogue, chain: &mut TestChain, sql: &str) -> String {
+        let action = self.session.read(sql, &[], known).unwrap_or_else(|error| panic!("{sql}: {error}"));
         let Action::Read(mut reading) = action else { return String::new() };
         let mut rows = Vec::new();
         while !reading.is_complete() {
@@ -85,6 +90,15 @@ fn end(chain: &mut TestChain, member: u8, body: impl Into<TransactionBody>) -> E
     chain.receipt(signed.id()).unwrap().ending
 }
 
+fn pass(chain: &mut TestChain, changes: &str) {
+    let signed = chain.sign(&TestChain::key(0), chain.statements(&format!("PROPOSE 'A title' AS $$ {changes} $$")));
+    chain.commit(std::slice::from_ref(&signed));
+    let id = chain.receipt(signed.id()).unwrap().proposal.unwrap();
+    let approvals = Vec::from_iter((0..30).map(|member| format!("'{}'", Approval::new(&TestChain::key(member), id))));
+    commit(chain, 0, &format!("APPROVE '{id}' SIGNED BY {}", approvals.join(", ")));
+    commit(chain, 0, &format!("ENACT '{id}'"));
+}
+
 fn is_refused(ending: Ending) -> bool {
     matches!(ending, Ending::Rejected(Reason::UnsettableColumn { .. }))
 }
@@ -110,6 +124,23 @@ fn open_transactions_know_their_values_at_once_and_all_commit() {
     let stored = chain.select("SELECT n.id, at, t.id FROM notes n JOIN tickets t ON note = n.id ORDER BY n");
     assert_eq!(shown(&stored.rows), returned.join("; "));
     expect(chain, "SELECT count(*), max(id) FROM notes", "64 64");
+}
+
+#[test]
+fn a_write_that_is_planned_again_keeps_its_reserved_id_or_reserves_the_one_that_it_now_needs() {
+    let replacement = "DROP TABLE tickets; DROP TABLE notes; CREATE TABLE notes (id SERIAL PRIMARY KEY, n INT)";
+    for (change, reservations) in [("CREATE TABLE unrelated (id INT PRIMARY KEY)", 1), (replacement, 2)] {
+        let chain = &mut chain(Rules::V4);
+        let (known, mut client) = (chain.catalogue().clone(), Client::new(chain, 0, 0));
+        pass(chain, change);
+        client.run(chain, "BEGIN");
+        client.run(chain, "SELECT * FROM jars");
+        assert_eq!(client.run_by(&known, chain, "INSERT INTO notes (n) VALUES (7) RETURNING id"), "1", "{change}");
+        commit(chain, 1, "INSERT INTO notes (n) VALUES (8)");
+        let body = client.close(chain);
+        assert_eq!((end(chain, 0, body), client.reservations), (Ending::Committed, reservations), "{change}");
+        expect(chain, "SELECT id, n FROM notes ORDER BY id", "1 7; 2 8");
+    }
 }
 
 #[test]
