@@ -16,7 +16,7 @@ use std::{
     process::ExitCode,
 };
 use troth_client::{Error, LightClient, Limits, PagedQuery, Unsent};
-use troth_model::{Catalogue, ColumnId, Datum, Height, Table, system::id_ranges};
+use troth_model::{Catalogue, ColumnId, Datum, Height, History, Table, system::id_ranges};
 use troth_sql::Command;
 
 #[derive(clap::Args)]
@@ -52,18 +52,18 @@ pub fn finish(work: impl Future<Output = Result<()>>) -> Result<ExitCode> {
 
 async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> Result<()> {
     let present = light_client.refresh_catalogue().await?;
-    let catalogue = light_client.catalogue();
+    let (catalogue, history) = (light_client.catalogue(), light_client.history());
     let height = args.as_of.map_or(present, Height);
     ensure!(height <= present, "the network has reached only height {present}");
     let exports = exports(&catalogue, &args.tables, args.history)?;
 
-    let title = format!("Troth network {}, history {}", args.connect.network()?.id, light_client.history().name);
+    let title = format!("Troth network {}, history {}", args.connect.network()?.id, history.name);
     write!(out, "{}{}", comment(&format!("{title}, at height {height}.")), postgres::opening(&exports))?;
     let mut rows = 0;
     for export in &exports {
         let versions = if args.history { "FOR SYSTEM_TIME ALL" } else { "" };
         let query = format!("SELECT {} FROM {} {versions}", export.select_list(), identifier(&export.source.name));
-        let mut reading = reading(light_client, &query, height).await?;
+        let mut reading = reading(light_client, &query, (history, height)).await?;
         write!(out, "{}", export.create_and_copy())?;
         while !reading.is_complete() {
             let page = light_client.next_page(&mut reading).await?;
@@ -76,7 +76,7 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
         write!(out, "{}", export.keys_and_rules())?;
         for column in export.identities() {
             let query = query_of_greatest_id(&catalogue, export.source, column);
-            let found = light_client.complete(&mut reading(light_client, &query, height).await?).await?;
+            let found = light_client.complete(&mut reading(light_client, &query, (history, height)).await?).await?;
             if let [Datum::Integer(greatest)] = found.concat()[..] {
                 write!(out, "{}", export.restart_identity(column, greatest + 1))?;
             }
@@ -125,12 +125,13 @@ fn chosen_tables<'a>(catalogue: &'a Catalogue, names: &[String]) -> Result<Vec<&
     Ok(catalogue.tables().iter().filter(is_chosen).collect())
 }
 
-pub async fn reading(light_client: &LightClient, query: &str, height: Height) -> Result<PagedQuery> {
+pub async fn reading(
+    light_client: &LightClient,
+    query: &str,
+    (history, height): (History, Height),
+) -> Result<PagedQuery> {
     match light_client.parse(query, &[]).await {
-        Ok(Command::Select(plan)) => {
-            plan.check_names_at(height, &light_client.catalogue())?;
-            Ok(PagedQuery::new(plan).pinned_at(height))
-        }
+        Ok(Command::Select(plan)) => Ok(PagedQuery::new(plan).pinned_at(height).in_history(history.name)),
         Ok(_) => bail!("{query} is no query"),
         Err(Unsent::Unanswered(error)) => Err(error.into()),
         Err(invalid) => Err(invalid.into()),

@@ -19,7 +19,7 @@ use anyhow::{Result, ensure};
 use layout::Layout;
 use psql::Psql;
 use std::{io::Write, process::ExitCode, time::Duration};
-use troth_client::{Error, LightClient, Limits};
+use troth_client::{Error, LightClient, Limits, PagedQuery};
 use troth_model::{Datum, Header, Height, History, Version, system::erasures::NAME as ERASURES};
 use troth_verify::AnswerError;
 
@@ -125,7 +125,7 @@ impl Replica<'_> {
         // An erasure makes no new version.
         if let Some(last) = last.filter(|_| catalogue.find(ERASURES).is_some()) {
             let query = format!("SELECT DISTINCT table_id FROM {ERASURES} WHERE _since > {last}");
-            let mut reading = dump::reading(&self.light_client, &query, header.height).await?;
+            let mut reading = self.reading(&query, header.height).await?;
             let erased = self.light_client.complete(&mut reading).await?.concat();
             let tables = (0..).zip(catalogue.tables()).filter(|(id, _)| erased.contains(&Datum::Integer(*id)));
             unfilled.extend(tables.map(|(_, table)| table.name.clone()));
@@ -186,9 +186,13 @@ impl Replica<'_> {
         Ok(())
     }
 
+    async fn reading(&self, query: &str, height: Height) -> Result<PagedQuery> {
+        dump::reading(&self.light_client, query, (self.proven_in.expect("a step has begun"), height)).await
+    }
+
     /// Feeds a query's rows to a script that ends in a `COPY`. It runs nothing, and returns false, if there are no rows.
     async fn copy(&mut self, query: &str, height: Height, script: &str) -> Result<bool> {
-        let mut reading = dump::reading(&self.light_client, query, height).await?;
+        let mut reading = self.reading(query, height).await?;
         let mut has_begun = false;
         let mut outcome = Ok(());
         while outcome.is_ok() && !reading.is_complete() {

@@ -85,6 +85,10 @@ pub struct PagedQuery {
     earlier_writes: Option<Vec<Statement>>,
     /// See [`Self::after_plan`].
     planned: Option<(Height, Vec<TableId>)>,
+    /// The name of the history that its heights are of, once a reply or [`Self::in_history`] has fixed that.
+    history: Option<Hash>,
+    /// The lowest header that has proven a page. An erasure above it may not show in the rows.
+    lowest_header: Height,
     /// Present if it is asked for a write.
     write: Option<Box<planned_write::PlannedWrite>>,
     /// Present if it holds a write of a transaction to the schema.
@@ -207,6 +211,8 @@ impl PagedQuery {
             has_fixed_columns: false,
             earlier_writes: None,
             planned: None,
+            history: None,
+            lowest_header: Height(u64::MAX),
             write: None,
             check: None,
             cache_use: None,
@@ -232,7 +238,7 @@ impl PagedQuery {
         Self { cache_use: is_cached.map(CacheUse::from), ..self }
     }
 
-    /// Reads at `height`, unless the query names a moment itself.
+    /// Reads at `height`, unless the query names a moment itself. Give [`Self::in_history`] too if an earlier answer chose it.
     #[must_use]
     pub fn pinned_at(mut self, height: Height) -> Self {
         let shared = Arc::unwrap_or_clone(self.shared);
@@ -315,6 +321,8 @@ impl PagedQuery {
     /// Adds a reply that was awaited `during` that time.
     fn add(&mut self, mut reply: Accepted<Verified<ScanResults>>, during: Range<Duration>) -> Result<(), AnswerError> {
         let server = reply.warrant.server;
+        self.hold_to_history(reply.warrant.header.history().name, reply.warrant.header.epoch_proofs())?;
+        self.lowest_header = self.lowest_header.min(reply.warrant.header.header().height);
         if self.planned.is_some() {
             self.check_plan(&reply.catalogue)?;
         }
@@ -333,12 +341,12 @@ impl PagedQuery {
         // Even a reply with no cursor needs an attempt. It may be too large only because its server did not cut it.
         let attempt = own.map_or_else(|| self.shared.clone(), |place| self.attempts.swap_remove(place).1);
         let mut attempt = Arc::unwrap_or_clone(attempt);
+        let planned_by = attempt.catalogue.get_or_insert_with(|| reply.catalogue.clone());
         // An outdated attempt may have begun under a later catalogue, but it adds no row.
         if !self.shares.is_outdated(server) {
             attempt.answer.follow_labels(&reply.catalogue)?;
-            attempt.answer.check_names(reply.value.as_of, &reply.catalogue)?;
+            attempt.answer.check_names(reply.value.as_of, planned_by)?;
         }
-        attempt.catalogue.get_or_insert_with(|| reply.catalogue.clone());
         let time = reply.warrant.header.header().time;
         reply.warrant.age += time.since(*attempt.dated.get_or_insert(self.pinned_date.unwrap_or(time)));
         let (height, age) = (reply.value.as_of, reply.warrant.age);

@@ -144,13 +144,20 @@ impl<D: Platform> LightClientOn<D> {
     async fn fetch_changes(&self, subscription: &mut Subscription) -> Result<(), Error> {
         loop {
             let (after, until) = (subscription.proven, subscription.range_end());
-            let mut reading = PagedQuery::new(subscription.plan.between(after, until));
+            let mut reading = PagedQuery::new(subscription.plan.between(after, until)).in_history(subscription.history);
             let mut found = Found { after, by_height: BTreeMap::new(), bytes: 0 };
             let is_one_block = until == Moment::Height(after.next());
             while !reading.is_complete() && (is_one_block || found.bytes <= BACKLOG_BYTES_MAX) {
                 let page = self.next_page(&mut reading).await;
+                // The catalogue of another history says nothing about this plan.
+                self.client().check_history_is(Some(subscription.history))?;
                 if subscription.plan.is_outdated(&subscription.catalogue, &self.catalogue()) {
                     return Err(AnswerError::ColumnsChanged.into());
+                }
+                if subscription.plan.lacks_marks_of(&self.catalogue()) {
+                    subscription.replan_for_marks(self.catalogue())?;
+                    // The poll begins again.
+                    return Err(AnswerError::Erased.into());
                 }
                 page?.rows.into_iter().for_each(|version| found.add(version));
             }
@@ -160,10 +167,6 @@ impl<D: Platform> LightClientOn<D> {
             }
             let warrant = reading.finish();
             self.fetch_erasures(subscription, warrant.as_of, &mut found).await?;
-            // Another client with the same home may have been told to follow a restart.
-            if let Some(restart) = self.client().signature_cache.trust().restart_after(subscription.history) {
-                return Err(Error::Restarted(restart));
-            }
             let has_room = found.bytes < BACKLOG_BYTES_MAX / 4 && warrant.wire_bytes < self.max_proof_bytes() / 4;
             subscription.accept(found, warrant.as_of, has_room);
             if until != Moment::Now || self.move_on_if_old(subscription, &warrant) {
@@ -188,7 +191,7 @@ impl<D: Platform> LightClientOn<D> {
         );
         let planned = Sql::new(&sql, &[]).plan(&catalogue).command.map_err(|error| AnswerError::Sql(error.into()))?;
         let Command::Select(plan) = planned else { unreachable!("it is a query") };
-        let mut reading = PagedQuery::new(plan).pinned_at(until);
+        let mut reading = PagedQuery::new(plan).pinned_at(until).in_history(subscription.history);
         while !reading.is_complete() {
             for row in self.next_page(&mut reading).await?.rows {
                 let [Datum::Integer(version)] = row[..] else { unreachable!("a version is an integer") };
@@ -248,6 +251,14 @@ impl Subscription {
         let catalogue = self.catalogue.with_labels_of(newest);
         let command = self.sql.plan(&catalogue).command.map_err(|error| AnswerError::Sql(error.into()))?;
         self.plan = change_plan(command, &catalogue).map_err(|_| AnswerError::LabelAdded)?;
+        Ok(())
+    }
+
+    /// Takes on the marks that columns have gained in the `newest` catalogue. It fails if the query then has other columns.
+    fn replan_for_marks(&mut self, newest: Arc<Catalogue>) -> Result<(), AnswerError> {
+        let command = self.sql.plan(&newest).command.map_err(|error| AnswerError::Sql(error.into()))?;
+        let plan = change_plan(command, &newest).ok().filter(|plan| plan.headings().len() == self.columns().len());
+        (self.plan, self.catalogue) = (plan.ok_or(AnswerError::ColumnsChanged)?, newest);
         Ok(())
     }
 

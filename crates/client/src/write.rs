@@ -2,6 +2,7 @@
 
 pub(crate) mod backlog;
 pub(crate) mod backoff;
+pub(crate) mod body;
 pub(crate) mod builder;
 pub(crate) mod session;
 mod signing;

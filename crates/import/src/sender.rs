@@ -165,7 +165,15 @@ impl Sender<'_> {
         });
         Ok(self
             .light_client
-            .sign(&self.key, TransactionBody { stamped_at: None, planned_at: Some(self.altered_at), reads, statements })
+            .sign(
+                &self.key,
+                TransactionBody {
+                    stamped_at: None,
+                    meaning: troth_sql::Meaning::of_plan_at(self.altered_at),
+                    reads,
+                    statements,
+                },
+            )
             .await?)
     }
 

@@ -386,7 +386,7 @@ impl<'a> Session<'a> {
             self.write_and_commit(writes)?
         } else {
             let count = self.transaction.write(&mut self.ledger, writes.statements, self.settings.is_repeatable())?;
-            self.transaction.note_plan(writes.planned_at);
+            self.transaction.note_meaning(&writes.meaning);
             self.ledger.warrant = UNSENT.into();
             count
         };
@@ -398,10 +398,10 @@ impl<'a> Session<'a> {
     }
 
     /// Commits a transaction's only write, and returns how many rows it wrote.
-    fn write_and_commit(&mut self, Writes { statements, planned_at }: Writes) -> Checked<u64> {
+    fn write_and_commit(&mut self, Writes { statements, meaning }: Writes) -> Checked<u64> {
         let (catalogue, is_repeatable) = (self.ledger.catalogue(), self.settings.is_repeatable());
         let mut transaction = self.end();
-        transaction.note_plan(planned_at);
+        transaction.note_meaning(&meaning);
         // The history would count the rows of a cascade into the same table too.
         let cascades_home = |write: &Statement| {
             catalogue.cascades_of(write).into_iter().any(|table| Some(table) == write.written_table())

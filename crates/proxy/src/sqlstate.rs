@@ -7,6 +7,7 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
     match kind {
         ErrorKind::Syntax | ErrorKind::TooManyValues => "42601",
         ErrorKind::Unsupported => "0A000",
+        ErrorKind::Outdated => "40001",
         ErrorKind::DependentObjects => "2BP01",
         ErrorKind::TooComplex => "54001",
         ErrorKind::UnknownTable => "42P01",

@@ -21,7 +21,7 @@ use troth_model::{
     ColumnId, Comparison, Condition, Expression, Guard, Height, Moment, Range, Reads, SignedTransaction, Statement,
     TableId, Timestamp, Value, Version, Versions, system::receipts, wire,
 };
-use troth_sql::{Command, Effects, Plan, Source, WritePlan};
+use troth_sql::{Command, Effects, Meaning, Plan, Source, WritePlan};
 
 const SAVEPOINTS_MAX: usize = 1000;
 const NAME_BYTES_MAX: usize = 63;
@@ -163,7 +163,8 @@ impl Transaction {
             return Ok(());
         };
         let warrant = std::mem::take(&mut ledger.warrant);
-        let checked = ledger.read(reading.pinned_at(height), |reading| draft.finish(reading));
+        let reading = self.intent.meaning.history.into_iter().fold(reading.pinned_at(height), PagedQuery::in_history);
+        let checked = ledger.read(reading, |reading| draft.finish(reading));
         ledger.warrant = warrant;
         let is_whole = draft.effects().writes() == self.effects.writes();
         match checked {
@@ -240,7 +241,7 @@ impl Transaction {
         }
         ledger.writer().into_iter().for_each(|writer| draft.set_writer(writer));
         self.now.or(self.date).into_iter().for_each(|now| draft.set_now(now));
-        draft.add_checked(seen, self.intent.planned_at);
+        draft.add_checked(seen, &self.intent.meaning);
         let pin = self.intent.reads.as_ref().filter(|_| is_repeatable).map(|reads| reads.height);
         let rows = match draft.run(command, &ledger.catalogue()) {
             Ok(Some(reading)) => {
@@ -257,12 +258,13 @@ impl Transaction {
             Ok(None) => Rows::of([]).map_err(Problem::from),
             Err(invalid) => Err(invalid.into()),
         };
+        let rows = rows.inspect_err(|_| self.note_meaning(&draft.meaning_of_failure()));
         let rows = rows.map_err(|problem| (problem, draft.failed_reads().cloned()))?;
         let (effects, height) = (is_write.then(|| draft.effects().clone()), draft.height());
-        let TransactionBody { reads, mut statements, stamped_at, planned_at } =
+        let TransactionBody { reads, mut statements, stamped_at, meaning } =
             draft.close().map_err(|invalid| (invalid.into(), None))?;
         (self.intent.stamped_at, self.now) = (self.intent.stamped_at.or(stamped_at), self.now.or(stamped_at));
-        self.note_plan(planned_at);
+        self.note_meaning(&meaning);
         // As in PostgreSQL, a write takes the snapshot too.
         let reads = reads.or(height.filter(|_| is_repeatable).map(|height| Reads { height, ranges: Vec::new() }));
         let writes = statements.split_off(seen_count);
@@ -378,9 +380,9 @@ impl Transaction {
         self.savepoints.iter_mut().for_each(|savepoint| savepoint.is_out_of_reach = true);
     }
 
-    /// See [`TransactionBody::note_plan`].
-    pub fn note_plan(&mut self, planned_at: Option<Height>) {
-        planned_at.into_iter().for_each(|height| self.intent.note_plan(height));
+    /// Adds what one of its statements was made under.
+    pub fn note_meaning(&mut self, meaning: &Meaning) {
+        self.intent.meaning.extend(meaning);
     }
 
     pub fn save(&mut self, name: &str, changed_settings: usize, opened_portals: u64) -> Checked<()> {

@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use troth_model::{Catalogue, Datum};
+use troth_model::{Catalogue, Datum, Hash};
 
 use crate::error::Span;
-use crate::{Command, Plan, Sql, SqlError};
+use crate::{Command, Meaning, Plan, Sql, SqlError};
 
 /// Ask [`Self::read_of_end`], commit [`Self::write`], and call [`Self::advance`], until that returns false.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +16,8 @@ pub struct Batches {
     pub verb: &'static str,
     /// The spans are in its text. Only [`Sql::plan`] gives it.
     pub(crate) sql: Option<Arc<Sql>>,
+    /// Every range is of the same table, in the same history.
+    pub(crate) meaning: Meaning,
     pub(crate) head: Span,
     pub(crate) filter: Option<Span>,
     pub(crate) from: String,
@@ -43,12 +45,22 @@ impl Batches {
         Ok(plan)
     }
 
-    /// The write of the next range, given the rows of [`Self::read_of_end`].
-    pub fn write(&mut self, found: &[Vec<Datum>], catalogue: &Catalogue) -> Result<Command, SqlError> {
+    /// The write of the next range, given the rows of [`Self::read_of_end`] and the name of the `history` that they are of.
+    pub fn write(&mut self, found: &[Vec<Datum>], history: Hash, catalogue: &Catalogue) -> Result<Command, SqlError> {
+        let history = Some(*self.meaning.history.get_or_insert(history));
         let literal = |part: &Datum| format!("'{}'", part.to_string().replace('\'', "''"));
         self.end = found.first().map(|key| format!("({})", Vec::from_iter(key.iter().map(literal)).join(", ")));
         let bound = self.end.as_ref().map_or(String::new(), |end| format!(" AND ({}) <= {end}", self.key));
-        self.plan(format!("{} WHERE {}{bound}", self.text(self.head), self.remaining()), catalogue)
+        let mut write = self.plan(format!("{} WHERE {}{bound}", self.text(self.head), self.remaining()), catalogue)?;
+        match &mut write {
+            Command::Write(writes) => writes.meaning.history = history,
+            Command::PlannedWrite(plan) => {
+                let plan = Arc::make_mut(plan);
+                (plan.meaning.history, plan.has_fixed_names) = (history, true);
+            }
+            _ => unreachable!("it is an UPDATE or a DELETE"),
+        }
+        Ok(write)
     }
 
     /// Call it once the write has committed. Returns whether another range follows.
@@ -91,6 +103,7 @@ impl Batches {
     }
 
     fn plan(&self, text: String, catalogue: &Catalogue) -> Result<Command, SqlError> {
+        self.meaning.check_under(catalogue)?;
         let Sql { parameters, kinds, zone, now, .. } = self.sql();
         let sql = Sql { text, parameters: parameters.clone(), kinds: kinds.clone(), zone: *zone, now: *now };
         Arc::new(sql).plan(catalogue).command

@@ -20,6 +20,7 @@ mod labels;
 mod literal;
 mod moment;
 mod nested;
+mod noting;
 mod parameter;
 mod row;
 mod scope;
@@ -36,12 +37,12 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use troth_model::{Alphabet, Catalogue, Column, ColumnId, Datum, Height, Rules, Table, TableId, Type};
+use troth_model::{Alphabet, Catalogue, Column, ColumnId, Datum, Rules, Table, TableId, Type};
 
 use self::zone::Calendar;
 use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
-use crate::{Aggregate, Command, Description, Dialect, Kind, Zone};
+use crate::{Aggregate, Command, Description, Dialect, Kind, Meaning, Zone};
 
 pub use erasure::{find_erased, require_erasure};
 pub use group::place_of;
@@ -72,12 +73,12 @@ pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Ca
 }
 
 fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<(Command, bool)> {
-    let (noted, reused_name) = (RefCell::default(), RefCell::default());
+    let (noted, meaning) = (RefCell::default(), RefCell::default());
     let binder = Binder {
         all_tables: catalogue.tables(),
         rules: catalogue.rules(),
         labels_as_text: Some(&noted),
-        reused_name: Some(&reused_name),
+        meaning: Some(&meaning),
         is_write: !statement.is_query(),
         ..binder
     };
@@ -85,7 +86,7 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         Statement::Select(select) | Statement::Explain(select) => {
             let mut plan = binder.select(select, catalogue)?;
             plan.labels_as_text = noted.borrow().clone();
-            plan.reused_name = reused_name.take();
+            plan.meaning = meaning.take();
             if let Statement::Select(_) = statement { Command::Select(plan) } else { Command::Explain(plan) }
         }
         _ => other_than_query(binder, statement, catalogue)?,
@@ -100,7 +101,7 @@ fn other_than_query<'a>(
     statement: &'a Statement,
     catalogue: &'a Catalogue,
 ) -> Checked<Command> {
-    let reused_name = binder.reused_name;
+    let noted = binder.meaning;
     let mut command = match statement {
         Statement::Select(_) | Statement::Explain(_) => unreachable!("a query is bound by the caller"),
         Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_) => binder.write(statement, catalogue)?,
@@ -127,12 +128,15 @@ fn other_than_query<'a>(
         Statement::Rollback => Command::Rollback,
         Statement::Savepoint(action, name) => Command::Savepoint(*action, name.text.clone()),
     };
+    let mut meaning = noted.map(RefCell::take).unwrap_or_default();
+    meaning.planned_at = Some(catalogue.altered_at());
     match &mut command {
-        Command::Write(writes) => writes.planned_at = Some(catalogue.altered_at()),
+        Command::Write(writes) => writes.meaning = meaning.without_names(),
+        Command::Batches(batches) => batches.meaning = meaning,
         Command::PlannedWrite(plan) => {
             let plan = Arc::make_mut(plan);
-            plan.planned_at = Some(catalogue.altered_at());
-            plan.source.iter_mut().for_each(|source| source.query.reused_name = reused_name.and_then(RefCell::take));
+            plan.source.iter_mut().for_each(|source| source.query.meaning = meaning.clone());
+            plan.meaning = meaning;
         }
         _ => {}
     }
@@ -164,8 +168,8 @@ pub struct Binder<'a> {
     is_frozen: bool,
     /// Collects [`crate::Plan::labels_as_text`].
     labels_as_text: Option<&'a RefCell<Vec<Type>>>,
-    /// Collects [`crate::Plan::reused_name`].
-    reused_name: Option<&'a RefCell<Option<(Height, String)>>>,
+    /// Absent for the expressions of a schema.
+    meaning: Option<&'a RefCell<Meaning>>,
     /// Present if the statement is only being described.
     unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
@@ -214,7 +218,7 @@ impl<'a> Binder<'a> {
             is_write: false,
             is_frozen: false,
             labels_as_text: None,
-            reused_name: None,
+            meaning: None,
             unbound: None,
             tables: Vec::new(),
             width: 0,
@@ -266,7 +270,7 @@ impl<'a> Binder<'a> {
             is_write: self.is_write,
             is_frozen: self.is_frozen,
             labels_as_text: self.labels_as_text,
-            reused_name: self.reused_name,
+            meaning: self.meaning,
             unbound: self.unbound,
             parameters: self.parameters,
             reach: self.reach,
@@ -277,6 +281,7 @@ impl<'a> Binder<'a> {
 
     /// Makes the table's columns visible, and returns their slots.
     pub fn see(&mut self, name: &'a str, table: &'a Table) -> Range<usize> {
+        self.note_name(table, None, true);
         let slots = self.width()..self.width() + table.columns.len();
         self.tables.push(Named {
             name,
@@ -309,7 +314,10 @@ impl<'a> Binder<'a> {
         let tables = self.tables_called(qualifier)?;
         let mut found = tables.iter().filter_map(|named| Some((named, named.table.column(text)?.index())));
         match (found.next(), found.next()) {
-            (Some((named, index)), None) => Ok((named.slots.start + index, &named.table.columns[index])),
+            (Some((named, index)), None) => {
+                self.note_name(named.table, Some(ColumnId(index as u8)), true);
+                Ok((named.slots.start + index, &named.table.columns[index]))
+            }
             (Some((one, _)), Some((other, _))) => {
                 let hint = format!("write {}.{text} or {}.{text}", one.name, other.name);
                 Err(span

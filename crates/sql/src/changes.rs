@@ -1,10 +1,11 @@
 //! Turns a query into one for the versions of its rows that have begun or ended since some height.
 
 use troth_model::{
-    Catalogue, ColumnId, Comparison, Condition, Height, Moment, Operator, Order, Rows, Table, TableId, Version,
-    Versions,
+    Catalogue, ColumnId, Comparison, Condition, Dependency, Height, Moment, Operator, Order, Rows, Table, TableId,
+    Type, Version, Versions,
 };
 
+use crate::meaning::name_of;
 use crate::{Formula, Heading, Kind, Plan, SqlError};
 
 /// A query whose result changes only where a row of its one table does.
@@ -44,23 +45,25 @@ impl ChangePlan {
         self.0.lacks_labels_of(catalogue)
     }
 
-    /// Whether the table or a column that the query reads has another name or type in the `newest` catalogue than in the
-    /// one that it was `planned` by. A dropped one has another name.
-    pub fn is_outdated(&self, planned: &Catalogue, newest: &Catalogue) -> bool {
-        let source = &self.0.sources[0];
-        let Some((old, new)) = planned.table(source.scan.table).zip(newest.table(source.scan.table)) else {
-            return true;
-        };
-        let mut columns = (0..).map(ColumnId).zip(old.columns.iter().zip(&new.columns));
-        old.name != new.name
-            || columns.any(|(id, (old, new))| {
-                (old.name != new.name || !new.kind.extends(&old.kind)) && self.0.reads(source, id)
-            })
+    /// Whether it reads as NULL the marks of a column that has gained them in `catalogue`.
+    pub fn lacks_marks_of(&self, catalogue: &Catalogue) -> bool {
+        self.0.meaning.lacks_marks_of(catalogue)
     }
 
-    /// See [`Plan::check_names_at`].
+    /// Whether something that the query names or reads has another name or type in the `newest` catalogue than in the one that
+    /// it was `planned` by. A dropped object has another name.
+    pub fn is_outdated(&self, planned: &Catalogue, newest: &Catalogue) -> bool {
+        let has_changed = |object| {
+            let kind_in = |catalogue| kind_of(object, catalogue);
+            name_of(object, planned) != name_of(object, newest)
+                || kind_in(planned).zip(kind_in(newest)).is_some_and(|(old, new)| !new.extends(old))
+        };
+        self.0.meaning.check_under(newest).is_err() || self.0.objects_read(planned).any(has_changed)
+    }
+
+    /// See [`crate::Meaning::check_at`].
     pub fn check_names_at(&self, height: Height, catalogue: &Catalogue) -> Result<(), SqlError> {
-        self.0.check_names_at(height, catalogue)
+        self.0.meaning.check_at(height, &self.0, catalogue)
     }
 
     /// The table that is watched, and those of its erasable columns that the query reads, according to the `newest` catalogue.
@@ -92,6 +95,11 @@ impl ChangePlan {
     }
 }
 
+fn kind_of(object: Dependency, catalogue: &Catalogue) -> Option<&Type> {
+    let Dependency::Column(table, column) = object else { return None };
+    Some(&catalogue.table(table)?.columns.get(column.index())?.kind)
+}
+
 fn check_watchable(plan: &Plan) -> Result<(), Unwatchable> {
     // No field is left out, so that whoever adds one must decide whether it can be watched.
     let Plan {
@@ -109,7 +117,7 @@ fn check_watchable(plan: &Plan) -> Result<(), Unwatchable> {
         limit,
         compound,
         labels_as_text: _,
-        reused_name: _,
+        meaning: _,
         provenance: _,
     } = plan;
     if compound.is_some() {

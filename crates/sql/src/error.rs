@@ -75,6 +75,8 @@ pub enum ErrorKind {
     DependentObjects,
     /// The statement writes to one of the network's own tables.
     Forbidden,
+    /// A name has come to mean something else while a transaction or a `BATCH` was under way.
+    Outdated,
 }
 
 /// Why a formula has no value.

@@ -4,9 +4,9 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Scan, Table, TableId, Timestamp, Type};
+use troth_model::{Catalogue, ColumnId, Condition, Moment, Scan, Table, TableId, Timestamp, Type};
 
-use crate::{Compound, Formula, Kind, Operand, Provenance};
+use crate::{Compound, Formula, Kind, Meaning, Operand, Provenance};
 
 /// The fields are in the order in which rows meet them.
 ///
@@ -36,8 +36,8 @@ pub struct Plan {
     pub compound: Option<Arc<Compound>>,
     /// The enumerations whose labels it treats as text, in a LIKE or a cast. It is void once one of them has gained a label.
     pub labels_as_text: Vec<Type>,
-    /// Of the views that it names, the one that has most lately taken its name from another, and the height of that.
-    pub reused_name: Option<(Height, String)>,
+    /// It is empty in the plans that a compound query asks for, and in those that no text has made.
+    pub meaning: Meaning,
     /// Without this it is never planned again, and goes on reading the columns that it knows.
     pub provenance: Option<Provenance>,
 }
@@ -153,7 +153,7 @@ impl Plan {
         limit: None,
         compound: None,
         labels_as_text: Vec::new(),
-        reused_name: None,
+        meaning: Meaning::EMPTY,
         provenance: None,
     };
 

@@ -68,7 +68,8 @@ impl Sql {
                 batches.sql = Some(self.clone());
                 true
             }
-            _ => reads_labels_as_text || is_proposal(text),
+            Command::Write(writes) => reads_labels_as_text || is_proposal(text) || writes.rests_on_unseen_changes(),
+            _ => false,
         };
         Planned { command: Ok(command), needs_newest_catalogue }
     }

@@ -26,7 +26,9 @@ use troth_model::{
 };
 
 use crate::writer::Writer;
-use crate::{Command, ErrorKind, Formula, Heading, Kind, Operand, Plan, Provenance, SqlError, ValueError, Writes};
+use crate::{
+    Command, ErrorKind, Formula, Heading, Kind, Meaning, Operand, Plan, Provenance, SqlError, ValueError, Writes,
+};
 
 pub(crate) use conflict::{Assignment, DoUpdate, Holders, OnConflict};
 pub use generating::Generation;
@@ -54,8 +56,9 @@ pub struct WritePlan {
     /// See [`Plan::labels_as_text`].
     pub labels_as_text: Vec<Type>,
     pub(crate) provenance: Option<Provenance>,
-    /// See [`Writes::planned_at`].
-    pub planned_at: Option<Height>,
+    pub meaning: Meaning,
+    /// Whether it must fail rather than be planned again with other objects for its names.
+    pub(crate) has_fixed_names: bool,
     /// The time that the client has filled in, if it has.
     pub stamped_at: Option<Timestamp>,
     /// See [`Self::for_effect`].
@@ -92,7 +95,8 @@ impl WritePlan {
             outputs: Vec::new(),
             labels_as_text: Vec::new(),
             provenance: None,
-            planned_at: None,
+            meaning: Meaning::EMPTY,
+            has_fixed_names: false,
             stamped_at: None,
             is_for_effect: false,
             is_in_transaction: false,
@@ -103,22 +107,32 @@ impl WritePlan {
     /// The same write under `catalogue`. It is `None` if this one is for that catalogue already, or has no [`Provenance`].
     pub fn replanned(&self, catalogue: &Catalogue) -> Option<Result<Arc<Self>, SqlError>> {
         let provenance = self.provenance.as_ref()?;
-        Some(provenance.replanned(catalogue)?.map(|command| match command {
+        let command = provenance.replanned(catalogue)?;
+        let names = if self.has_fixed_names { self.meaning.check_under(catalogue) } else { Ok(()) };
+        let fresh = names.and(command).map(|command| match command {
             // Under newer rules validators can compute what the client had to. It still reads, since its caller counts the rows.
             Command::PlannedWrite(plan) if self.is_for_effect => {
                 let plan = plan.with_fallible_outputs();
-                Self { is_for_effect: self.is_plain() || !plan.is_plain(), ..plan }.into()
+                Self { is_for_effect: self.is_plain() || !plan.is_plain(), ..plan }
             }
-            Command::PlannedWrite(plan) => plan,
-            Command::Write(Writes { mut statements, planned_at }) => {
+            Command::PlannedWrite(plan) => Arc::unwrap_or_clone(plan),
+            Command::Write(Writes { mut statements, meaning }) => {
                 let statement = statements.pop().expect("a write of rows is one statement");
                 let id = statement.written_table().expect("it writes rows");
                 let table = catalogue.table(id).expect("it was bound to that table");
                 let plan = Self::new(id, table, catalogue.rules(), statement);
-                Self { provenance: Some(provenance.under(catalogue)), planned_at, ..plan }.into()
+                Self { provenance: Some(provenance.under(catalogue)), meaning, ..plan }
             }
             _ => unreachable!("the text alone decides whether it is a write"),
-        }))
+        });
+        Some(fresh.map(|fresh| Self { has_fixed_names: self.has_fixed_names, ..fresh }.into()))
+    }
+
+    /// Becomes the same write under `catalogue`, if it is valid there.
+    pub fn follow(self: &mut Arc<Self>, catalogue: &Catalogue) {
+        if let Some(Ok(fresh)) = self.replanned(catalogue) {
+            *self = fresh;
+        }
     }
 
     /// It stays a function so that crates/wasm/deferred.txt covers it.
@@ -257,7 +271,7 @@ impl WritePlan {
     pub fn for_effect(&self) -> Command {
         let plan = self.with_fallible_outputs();
         if plan.is_plain() {
-            return Command::Write(Writes { statements: vec![plan.statement], planned_at: plan.planned_at });
+            return Command::Write(Writes { statements: vec![plan.statement], meaning: plan.meaning.without_names() });
         }
         Command::PlannedWrite(plan.into())
     }

@@ -1,20 +1,29 @@
-//! A client may learn of a newer catalogue at any time between reading a write and signing it. So the write itself says which
-//! one it was planned by, and validators abort it if one of its tables has been altered since.
+//! A client may learn of a newer catalogue at any time between reading a write and signing it. So the write itself says what it
+//! was made under, and validators abort it if that no longer holds.
 
 use std::{ops::Deref, vec};
-use troth_model::{Height, Statement};
+use troth_model::Statement;
+
+use crate::Meaning;
 
 /// The statements of a write that needs no rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Writes {
     pub statements: Vec<Statement>,
-    /// [`troth_model::Catalogue::altered_at`] of the catalogue that planned them. It is `None` if they were made by hand.
-    pub planned_at: Option<Height>,
+    pub meaning: Meaning,
+}
+
+impl Writes {
+    /// Whether a change that the client has not heard of would only abort them, where a new plan would do what is meant.
+    #[inline(never)]
+    pub(crate) fn rests_on_unseen_changes(&self) -> bool {
+        self.meaning.unmarked_columns().next().is_some()
+    }
 }
 
 impl From<Vec<Statement>> for Writes {
     fn from(statements: Vec<Statement>) -> Self {
-        Self { statements, planned_at: None }
+        Self { statements, meaning: Meaning::EMPTY }
     }
 }
 

@@ -29,7 +29,10 @@ fn column(table: &str, name: &str) -> ColumnId {
 }
 
 fn write(statement: Statement) -> Command {
-    Command::Write(troth_sql::Writes { statements: vec![statement], planned_at: Some(CATALOGUE.altered_at()) })
+    Command::Write(troth_sql::Writes {
+        statements: vec![statement],
+        meaning: troth_sql::Meaning::of_plan_at(CATALOGUE.altered_at()),
+    })
 }
 
 #[test]

@@ -204,7 +204,7 @@ impl TestChain {
 
     /// The same, for callers who sign side by side.
     pub fn sign_with_salt(&self, key: &SecretKey, salt: u128, intent: impl Into<TransactionBody>) -> SignedTransaction {
-        let (reads, statements) = intent.into().planned_by(self.catalogue()).into_parts();
+        let (reads, statements) = intent.into().into_parts(self.catalogue());
         let (salt, expiry) = (salt.to_be_bytes(), self.header.time.after(Duration::from_secs(60)));
         Transaction { signer: key.public(), salt, expiry, reads, statements }.sign(self.network.id, key)
     }

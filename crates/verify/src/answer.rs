@@ -23,7 +23,7 @@ mod steps;
 
 use std::sync::Arc;
 
-use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Reason, Statement, Undefined, Wanted};
+use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Reason, Restart, Statement, Undefined, Wanted};
 use troth_sql::{ErrorKind, Heading, Plan, SqlError, ValueError};
 
 pub(crate) use self::handover::is_order_of_an_index;
@@ -110,6 +110,8 @@ pub enum AnswerError {
     LabelAdded,
     #[error("a value that this query depends on was erased while it was being answered; run it again")]
     Erased,
+    #[error("{0}, so this would mix two histories; begin again")]
+    Restarted(Restart),
     /// The caller's mistake. It leaves the answer as it was.
     #[error("these findings answer another query than the one that was asked")]
     NotAsked,
@@ -200,14 +202,24 @@ impl Answer {
         Ok(())
     }
 
-    /// Call it with the catalogue and the height of each reply. See [`Plan::check_names_at`].
+    /// Call it with the height of each reply, and the catalogue of the first. See [`troth_sql::Meaning::check_at`].
+    ///
+    /// A query of the present needs this too, since a transaction or a saved answer can pin it at an earlier height.
     pub fn check_names(&self, height: Height, catalogue: &Catalogue) -> Result<(), AnswerError> {
-        if self.whole_plan().as_of == Moment::Now || !self.whole_plan().may_have_reused_names(catalogue) {
-            return Ok(());
-        }
-        let checked =
-            self.whole_plan().check_views_at(height).and_then(|()| self.plan.check_names_at(height, catalogue));
-        checked.map_err(|error| AnswerError::Sql(error.into()))
+        let may_have_passed = self.whole_plan().meaning.may_have_passed_since(height, catalogue);
+        if may_have_passed { self.refuse_passed_names(height, catalogue) } else { Ok(()) }
+    }
+
+    /// It stays a function so that crates/wasm/deferred.txt can name it.
+    #[inline(never)]
+    fn refuse_passed_names(&self, height: Height, catalogue: &Catalogue) -> Result<(), AnswerError> {
+        let whole = self.whole_plan();
+        whole.meaning.check_at(height, &self.plan, catalogue).map_err(|mut error| {
+            if whole.as_of == Moment::Now {
+                (error.kind, error.hint) = (ErrorKind::Outdated, "this reads an earlier height, so begin again".into());
+            }
+            AnswerError::Sql(error.into())
+        })
     }
 
     /// The plan of the whole query, which it was started with.

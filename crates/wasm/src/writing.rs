@@ -125,8 +125,7 @@ impl Draft {
     pub async fn sign(&self, sign: Function, began_ms: f64, cancelled: Promise) -> Result<Vec<u8>, Thrown> {
         let light_client = self.core.for_write_since(began_ms);
         let intent = self.draft.take().close().map_err(invalid)?;
-        let transaction = unless(cancelled, light_client.unsigned(self.signer, intent)).await??;
-        let history = light_client.history();
+        let (transaction, history) = unless(cancelled, light_client.unsigned(self.signer, intent)).await??;
         let signature = signature_of(&transaction.message(history), &sign).await?;
         Ok(transaction.signed_with(history, |_| signature).bytes().into())
     }

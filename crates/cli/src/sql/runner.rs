@@ -252,12 +252,15 @@ impl Runner {
         Ok(if has_columns { Report::Verified { sheet, warrant, saved: None } } else { Report::Ok })
     }
 
-    fn write(&mut self, plan: Arc<WritePlan>) -> Report {
+    fn write(&mut self, mut plan: Arc<WritePlan>) -> Report {
         if self.key.is_none() {
             return Report::invalid(NO_KEY);
         }
         let report = match self.wait(self.light_client.resolve(&plan)) {
-            Some(Ok(intent)) => self.commit(intent),
+            Some(Ok(intent)) => {
+                plan.follow(&self.catalogue());
+                self.commit(intent)
+            }
             Some(Err(Unsent::Unanswered(Error::Answer(error)))) => Report::invalid(error),
             Some(Err(Unsent::Unanswered(error))) => error.into(),
             Some(Err(invalid)) => Report::invalid(invalid),

@@ -53,9 +53,10 @@ impl<D: Platform> LightClientOn<D> {
             column: of.column,
             count: writer.ids_to_reserve(of, count, now),
         };
-        let transaction = self.unsigned(writer.key, Vec::from_iter(counts.iter().map(reserve))).await.ok()?;
-        let signature = sign(transaction.message(self.history())).await?;
-        let receipt = match self.send(&transaction.signed_with(self.history(), |_| signature)).await {
+        let (transaction, history) =
+            self.unsigned(writer.key, Vec::from_iter(counts.iter().map(reserve))).await.ok()?;
+        let signature = sign(transaction.message(history)).await?;
+        let receipt = match self.send(&transaction.signed_with(history, |_| signature)).await {
             Outcome::Included { receipt, .. } if receipt.ending == Ending::Committed => receipt,
             _ => return None,
         };

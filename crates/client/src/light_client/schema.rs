@@ -7,7 +7,7 @@
 use crate::{Error, Invalid, LightClientOn, Platform, RequestTask, Unsent};
 use std::time::Duration;
 use troth_model::{Datum, Hash, Height, PublicKey, Rules, Signer, Statement};
-use troth_sql::{Command, Planned, Sql, SqlError};
+use troth_sql::{Command, Meaning, Planned, Sql, SqlError};
 
 /// A write can be signed while the device is offline, so it must not wait a whole timeout for the catalogue.
 const WRITE_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -36,7 +36,18 @@ impl<D: Platform> LightClientOn<D> {
                 provenance.waited = self.now().steady.saturating_sub(began);
             }
         }
+        if let Ok(Command::Write(writes)) = &mut command {
+            self.note_history(&mut writes.meaning);
+        }
         Ok(command.map_err(Invalid::from)?)
+    }
+
+    /// For writes that have read nothing. Their ids are of the history whose catalogue this client holds, unless that is the first.
+    #[inline(never)]
+    pub(super) fn note_history(&self, meaning: &mut Meaning) {
+        let client = self.client();
+        let is_first = client.memory().catalogue().hash() == client.signature_cache.catalogue().hash();
+        meaning.history = meaning.history.or((!is_first).then(|| client.history().name));
     }
 
     /// Whether it must ask a server for the time before it can sign `writes`. If it asks now, it can still plan them again, and

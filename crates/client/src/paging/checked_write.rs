@@ -9,11 +9,11 @@ use std::{
     sync::{Arc, OnceLock},
 };
 use troth_model::{Catalogue, Datum, Reads, Statement};
-use troth_sql::{Effects, Heading, Plan, WriteCheck, WritePlan, Writer};
+use troth_sql::{Effects, Heading, Meaning, Plan, WriteCheck, WritePlan, Writer};
 use troth_verify::AnswerError;
 
 /// What a failed check has read. Its [`PagedQuery`] does not come back to the transaction, so this is shared between them.
-pub(crate) type FailedReads = Arc<OnceLock<Reads>>;
+pub(crate) type FailedReads = Arc<OnceLock<(Reads, Meaning)>>;
 
 /// What the check of a transaction's next write starts from.
 #[derive(Debug)]
@@ -126,7 +126,9 @@ impl PagedQuery {
             Err(violation) => {
                 let planned = checked.planned.iter().filter_map(|planned| planned.answer.answer.reads());
                 let ranges = planned.flat_map(|reads| reads.ranges).chain(violation.ranges).collect();
-                _ = checked.setup.failed_reads.set(Reads { height: warrant.as_of, ranges });
+                let mut meaning = checked.planned.as_ref().map_or(Meaning::EMPTY, |it| it.write.plan.meaning.clone());
+                (meaning.history, meaning.planned_at) = (self.history, None);
+                _ = checked.setup.failed_reads.set((Reads { height: warrant.as_of, ranges }, meaning));
                 return Err(AnswerError::Violation(violation.reason));
             }
         }

@@ -3,10 +3,10 @@
 //! Their own rows are held back. Once the last is complete, the rows of `RETURNING` take their place. So whatever can show a query in
 //! a transaction can show such a write too.
 
-use super::PagedQuery;
+use super::{PagedQuery, replanning::note_past};
 use std::{mem, sync::Arc};
 use troth_model::{Catalogue, Datum, GeneratedColumn, Height, Moment, Range, Statement, Timestamp, Version};
-use troth_sql::{Generation, Plan, ResolvedWrite, WritePlan, Writer};
+use troth_sql::{Generation, Plan, ResolvedWrite, SqlError, WritePlan, Writer};
 use troth_verify::AnswerError;
 
 #[derive(Debug)]
@@ -82,9 +82,20 @@ impl PlannedWrite {
 }
 
 impl PagedQuery {
-    /// The rows of `RETURNING`, for a write that has committed as `version`.
+    /// The rows of `RETURNING`, for a write that has committed as `version`. Its names must mean what they did in that
+    /// transaction, so call [`WritePlan::follow`] before the commit if working the write out has brought a new catalogue.
     pub fn returned_by(plan: Arc<WritePlan>, version: Version) -> Self {
         Self::new(plan.read_of_written(version)).for_write(plan, Stage::Committed(version))
+    }
+
+    /// The same, for a `plan` that may have been made before or after the commit. `catalogue` must be no older than that.
+    pub(crate) fn returned_later(
+        plan: Arc<WritePlan>,
+        version: Version,
+        catalogue: &Catalogue,
+    ) -> Result<Self, SqlError> {
+        let plan = plan.replanned(catalogue).unwrap_or(Ok(plan))?;
+        plan.check_names_at(version, catalogue).map(|()| Self::returned_by(plan, version))
     }
 
     /// Makes it the next statement of a transaction that has made these `writes`, and reads `height` if it has read before.
@@ -164,11 +175,6 @@ impl PagedQuery {
         self.write.as_ref()?.plan.stamped_at
     }
 
-    /// See [`troth_sql::Writes::planned_at`]. A reply may have had the write planned again.
-    pub(crate) fn planned_at(&self) -> Option<Height> {
-        self.write.as_ref()?.plan.planned_at
-    }
-
     fn at_stage(
         plan: Arc<WritePlan>,
         query: Plan,
@@ -195,7 +201,10 @@ impl PagedQuery {
         let Some(plan) = write.plan.replanned(catalogue) else { return Ok(None) };
         let plan = plan.map_err(|error| AnswerError::Sql(error.into()))?;
         Ok(Some(match write.stage {
-            Stage::Committed(version) => Self::returned_by(plan, version),
+            // If a name has passed on since, the caller keeps the plan that has committed.
+            Stage::Committed(version) => {
+                Self::returned_later(plan, version, catalogue).map_err(|error| AnswerError::Sql(error.into()))?
+            }
             _ => {
                 let writes = self.earlier_writes.as_deref().unwrap_or_default();
                 let mut fresh = Self::resolving(plan, write.signing.clone(), write.height, writes, catalogue)?;
@@ -267,6 +276,7 @@ impl PagedQuery {
             earlier_writes: self.earlier_writes.take(),
             check: self.check.take(),
             planned: self.planned.take(),
+            history: self.history,
             ..next
         };
     }
@@ -294,8 +304,9 @@ impl PagedQuery {
                 let is_present = self.shared.answer.whole_plan().as_of == Moment::Now;
                 let height = if is_present { Some(as_of) } else { write.height };
                 write.signing.now = write.signing.now.or(self.shared.dated.filter(|_| is_present));
-                let plan = write.plan.with_inserted_rows(found)?.into();
-                Self::resolving(plan, write.signing.clone(), height, writes, catalogue)?
+                let mut plan = write.plan.with_inserted_rows(found)?;
+                note_past(&mut plan.meaning, self.shared.answer.whole_plan(), self.lowest_header);
+                Self::resolving(plan.into(), write.signing.clone(), height, writes, catalogue)?
             }
             Stage::Generating { ref wanted, ref reserved } => {
                 let Signing { writer, now } = &mut write.signing;

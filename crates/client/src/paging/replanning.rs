@@ -1,12 +1,12 @@
-//! Holds a statement to the catalogue that its first reply proves. Every front end relies on this one check.
+//! Holds a statement to the catalogue and the history of its first reply. Every front end relies on this one check.
 
 use super::PagedQuery;
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Condition, Height, JobStatus, Moment, Range, Statement,
+    Catalogue, Condition, EpochProof, Hash, Height, JobStatus, Moment, Range, Restart, Statement,
     system::{jobs, proposals},
 };
-use troth_sql::{Command, Heading};
+use troth_sql::{Command, Heading, Meaning, Plan};
 use troth_verify::{AnswerBudget, AnswerError, Unforeseen};
 
 impl PagedQuery {
@@ -21,10 +21,35 @@ impl PagedQuery {
 
     /// For a statement of a transaction whose `writes` cannot be planned again. It fails if validators would abort them, and so
     /// neither shows nor checks rows that they were not meant for.
-    pub(crate) fn after_plan(self, planned_at: Option<Height>, writes: &[Statement]) -> Self {
+    pub(crate) fn after_plan(self, earlier: &Meaning, writes: &[Statement]) -> Self {
         let mut tables = Vec::from_iter(writes.iter().flat_map(Statement::tables));
         tables.dedup();
-        Self { planned: planned_at.map(|height| (height, tables)), ..self }
+        Self { planned: earlier.planned_at.map(|height| (height, tables)), history: earlier.history, ..self }
+    }
+
+    /// For a statement whose height or values come from the history with this `name`. It fails in any other.
+    #[must_use]
+    pub fn in_history(self, name: Hash) -> Self {
+        Self { history: Some(name), ..self }
+    }
+
+    /// Fails if it has begun in another history than that with this `name`, which `proofs` lead to.
+    pub(super) fn hold_to_history(&mut self, name: Hash, proofs: &[EpochProof]) -> Result<(), AnswerError> {
+        if *self.history.get_or_insert(name) == name {
+            return Ok(());
+        }
+        Err(AnswerError::Restarted(Restart::among(proofs).unwrap_or(Restart { history: name, from: Height(0) })))
+    }
+
+    /// What it has been made under so far. A reply may have it planned again.
+    pub(crate) fn meaning(&self) -> Meaning {
+        let query = self.shared.answer.whole_plan();
+        let mut meaning = self.write.as_ref().map_or(&query.meaning, |write| &write.plan.meaning).clone();
+        meaning.history = self.history;
+        if self.write.is_none() {
+            note_past(&mut meaning, query, self.lowest_header);
+        }
+        meaning
     }
 
     /// It stays a function so that crates/wasm/deferred.txt can name it.
@@ -110,6 +135,12 @@ impl PagedQuery {
         }
         ranges
     }
+}
+
+/// Notes the tables of `query` if that is about the past, and was proven under a `header` of this height.
+pub(super) fn note_past(meaning: &mut Meaning, query: &Plan, header: Height) {
+    let sources = query.sources.iter().filter(|_| query.as_of != Moment::Now && header < Height(u64::MAX));
+    sources.for_each(|source| meaning.note_past_of(source.scan.table, header));
 }
 
 /// Whether the columns differ at most in the labels that their enumerations have gained.

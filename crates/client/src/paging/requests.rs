@@ -42,6 +42,10 @@ impl PagedQuery {
         if self.is_too_old {
             return Err(Error::Timeout(self.failures()));
         }
+        // A client follows a restart when another with its home is told to, and the new history may never reach a pinned height.
+        if self.history.is_some() {
+            self.hold_to_history(client.history().name, client.signature_cache.trust().proofs())?;
+        }
         if self.replies() == 0 {
             self.limit_proof(client.limits.max_proof_bytes);
         }

@@ -1,44 +1,12 @@
 //! An open transaction. It is gathered here, and no server hears of its writes before it is whole.
 
 use crate::{
-    Invalid, PagedQuery, Warrant,
+    Invalid, PagedQuery, TransactionBody, Warrant,
     paging::{CheckSetup, FailedReads, Signing},
 };
 use std::{mem, sync::Arc};
 use troth_model::{Catalogue, Condition, Guard, Height, Moment, Range, Reads, Statement, TableId, Timestamp};
-use troth_sql::{Command, Effects, Generation, SavepointAction, WritePlan, Writer, Writes};
-
-/// What is to be signed.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TransactionBody {
-    pub reads: Option<Reads>,
-    pub statements: Vec<Statement>,
-    /// The time that the client has filled in. The transaction expires soon enough for that not to be far from its block's date.
-    pub stamped_at: Option<Timestamp>,
-    /// The least [`Catalogue::altered_at`] of the catalogues that its writes were planned by. If it is `None`, the signer's is taken.
-    pub planned_at: Option<Height>,
-}
-
-impl TransactionBody {
-    /// Notes that some of its writes were planned by a catalogue that had been altered at this height.
-    pub fn note_plan(&mut self, altered_at: Height) {
-        self.planned_at = Some(self.planned_at.map_or(altered_at, |earlier| earlier.min(altered_at)));
-    }
-
-    /// Says that its writes were planned by `catalogue`, unless it knows better.
-    #[must_use]
-    pub fn planned_by(self, catalogue: &Catalogue) -> Self {
-        Self { planned_at: self.planned_at.or(Some(catalogue.altered_at())), ..self }
-    }
-
-    /// Its statements as they are signed, with [`Statement::PlannedAt`] if a table has ever been altered.
-    pub fn into_parts(self) -> (Option<Reads>, Vec<Statement>) {
-        let Self { reads, mut statements, planned_at, .. } = self;
-        let has_tables = statements.iter().flat_map(Statement::tables).next().is_some();
-        statements.extend(planned_at.filter(|&height| height > Height(0) && has_tables).map(Statement::PlannedAt));
-        (reads, statements)
-    }
-}
+use troth_sql::{Command, Effects, Generation, Meaning, SavepointAction, WritePlan, Writer, Writes};
 
 /// Its statements all see one height, that of the first, together with its own writes. Each write is held to the schema at that
 /// height, by a [`troth_sql::WriteCheck`].
@@ -65,8 +33,8 @@ pub struct TransactionBuilder {
     /// What the failure of the reading that is out would tell of: these rows if its check fails, and else these whole tables.
     failed_reads: FailedReads,
     tables_at_risk: Vec<TableId>,
-    /// [`Catalogue::altered_at`] for the write that is being worked out, unless a reply has it planned again.
-    unsettled_plan: Option<Height>,
+    /// What those tables were named by. Unlike the reading's own meaning, no reply corrects this.
+    meaning_at_risk: Meaning,
 }
 
 /// What was read after it still counts after a rollback, since the caller has seen that.
@@ -103,9 +71,9 @@ impl TransactionBuilder {
         self.skips_checks = true;
     }
 
-    /// Adds statements whose effects it has been given. See [`TransactionBody::planned_at`].
-    pub fn add_checked(&mut self, statements: Vec<Statement>, planned_at: Option<Height>) {
-        planned_at.into_iter().for_each(|height| self.intent.note_plan(height));
+    /// Adds statements whose effects it has been given, and what their transaction has been made under.
+    pub fn add_checked(&mut self, statements: Vec<Statement>, meaning: &Meaning) {
+        self.intent.meaning.extend(meaning);
         self.intent.statements.extend(statements);
     }
 
@@ -118,11 +86,18 @@ impl TransactionBuilder {
         // If this fails, no reading comes back.
         self.is_reading = true;
         (self.failed_reads, self.tables_at_risk) = Default::default();
-        self.unsettled_plan = None;
-        match &command {
-            Command::Write(writes) => self.intent.note_plan(writes.planned_at.unwrap_or(catalogue.altered_at())),
-            Command::PlannedWrite(plan) => self.unsettled_plan = plan.planned_at.or(Some(catalogue.altered_at())),
-            _ => {}
+        self.meaning_at_risk = match &command {
+            Command::Select(plan) | Command::Explain(plan) => plan.meaning.clone(),
+            Command::PlannedWrite(plan) => plan.meaning.clone(),
+            _ => Meaning::EMPTY,
+        };
+        self.meaning_at_risk.planned_at = None;
+        self.intent.meaning.history = self.intent.meaning.history.or(self.meaning_at_risk.history);
+        if let Command::Write(writes) = &command {
+            self.intent.meaning.extend(&writes.meaning);
+            self.intent
+                .meaning
+                .extend(&Meaning::of_plan_at(writes.meaning.planned_at.unwrap_or(catalogue.altered_at())));
         }
         let reading = match command {
             Command::Write(_) | Command::PlannedWrite(_) if self.is_read_only => return Err(Invalid::ReadOnly),
@@ -146,7 +121,7 @@ impl TransactionBuilder {
             Command::Commit | Command::Rollback => return Err(Invalid::NotAStatement),
         };
         self.is_reading = reading.is_some();
-        Ok(reading.map(|reading| reading.after_plan(self.intent.planned_at, &self.intent.statements)))
+        Ok(reading.map(|reading| reading.after_plan(&self.intent.meaning, &self.intent.statements)))
     }
 
     /// Like [`Self::run`] for a write, except that it generates no values.
@@ -233,11 +208,12 @@ impl TransactionBuilder {
         self.is_spoiled = true;
         let whole = |&table| Range { table, condition: Condition::TRUE, last: None };
         let ranges = match self.failed_reads.get() {
-            Some(reads) => reads.ranges.clone(),
+            Some((reads, _)) => reads.ranges.clone(),
             None => self.tables_at_risk.iter().map(whole).collect(),
         };
         if let Some(height) = self.height.filter(|_| !ranges.is_empty()) {
             self.reports_reads = true;
+            self.intent.meaning.extend(&self.meaning_of_failure());
             self.note_reads(height, ranges);
         }
     }
@@ -255,9 +231,8 @@ impl TransactionBuilder {
     pub fn finish(&mut self, mut reading: PagedQuery) -> Warrant {
         let (schema_ranges, counts_as_read) = (reading.schema_ranges(), reading.counts_as_read());
         self.intent.stamped_at = self.intent.stamped_at.or(reading.stamped_at());
-        if let Some(altered_at) = self.unsettled_plan.take() {
-            self.intent.note_plan(reading.planned_at().unwrap_or(altered_at));
-        }
+        let meaning = reading.meaning();
+        self.intent.meaning.extend(&if counts_as_read { meaning } else { meaning.without_names() });
         let guarded = reading.take_guarded().filter(|_| self.takes_guarded());
         let (is_guarded, write) = (guarded.is_some(), reading.take_write());
         self.is_spoiled |= write.is_none();
@@ -298,7 +273,14 @@ impl TransactionBuilder {
 
     /// The rows that show why its last write has failed its check, if that has.
     pub fn failed_reads(&self) -> Option<&Reads> {
-        self.failed_reads.get()
+        self.failed_reads.get().map(|(reads, _)| reads)
+    }
+
+    /// What its last statement was made under, if that has failed.
+    pub fn meaning_of_failure(&self) -> Meaning {
+        let mut meaning = self.meaning_at_risk.clone();
+        self.failed_reads.get().into_iter().for_each(|(_, checked)| meaning.extend(checked));
+        meaning
     }
 
     /// Whether it cannot commit, unless it is rolled back to a savepoint.
@@ -319,18 +301,5 @@ impl TransactionBuilder {
     pub fn close(mut self) -> Result<TransactionBody, Invalid> {
         self.intent.reads.take_if(|_| !self.reports_reads);
         if self.has_failed() { Err(Invalid::Spoiled) } else { Ok(self.intent) }
-    }
-}
-
-/// Writes that read nothing beforehand, and so cannot conflict.
-impl From<Writes> for TransactionBody {
-    fn from(Writes { statements, planned_at }: Writes) -> Self {
-        Self { statements, planned_at, ..Self::default() }
-    }
-}
-
-impl From<Vec<Statement>> for TransactionBody {
-    fn from(statements: Vec<Statement>) -> Self {
-        Self { statements, ..Self::default() }
     }
 }

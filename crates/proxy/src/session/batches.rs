@@ -41,10 +41,12 @@ impl Session<'_> {
     }
 
     fn write_batch(&mut self, batches: &mut Batches) -> Checked<u64> {
-        let catalogue = self.ledger.catalogue();
         let invalid = |error| Problem::from(Invalid::Sql(error));
-        let found = self.ledger.select(batches.read_of_end(&catalogue).map_err(invalid)?)?;
-        match batches.write(&found.rows, &catalogue).map_err(invalid)? {
+        let found = self.ledger.select(batches.read_of_end(&self.ledger.catalogue()).map_err(invalid)?)?;
+        match batches
+            .write(&found.rows, found.warrant.header.history().name, &self.ledger.catalogue())
+            .map_err(invalid)?
+        {
             Command::Write(writes) => self.write_and_commit(writes),
             Command::PlannedWrite(plan) => self.write_alone(&plan).map(|(_, count)| count),
             _ => unreachable!("it is an UPDATE or a DELETE"),

@@ -65,18 +65,18 @@ impl Session<'_> {
                 }
                 command => command,
             }?;
-            let Command::Write(Writes { mut statements, planned_at }) = command else {
+            let Command::Write(Writes { mut statements, meaning }) = command else {
                 unreachable!("an INSERT is a write")
             };
             let Some(Statement::Insert { table, rows }) = statements.pop() else { unreachable!("it is an INSERT") };
             bytes += wire::encode(&rows[0]).len();
-            target = target.or(Some((table, planned_at)));
+            target = target.take().or(Some((table, meaning)));
             all_rows.extend(rows);
             if bytes > SignedTransaction::BYTES_MAX { Err(transaction::too_large()) } else { Ok(()) }
         })?;
         let tag = format!("COPY {}", all_rows.len());
-        if let Some((table, planned_at)) = target {
-            self.write(Writes { statements: vec![Statement::Insert { table, rows: all_rows }], planned_at }, is_last)?;
+        if let Some((table, meaning)) = target {
+            self.write(Writes { statements: vec![Statement::Insert { table, rows: all_rows }], meaning }, is_last)?;
             self.show_warrant();
         }
         Ok(Progress::Done(tag))

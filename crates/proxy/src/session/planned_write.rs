@@ -35,7 +35,8 @@ impl Session<'_> {
 
     /// Commits first, and then reads the rows to return from the table's history.
     pub(super) fn write_alone(&mut self, plan: &Arc<WritePlan>) -> Checked<(Rows, u64)> {
-        let (version, count) = self.commit_for_effect(plan)?;
+        let mut plan = plan.clone();
+        let (version, count) = self.commit_for_effect(&mut plan)?;
         let version = match version {
             Some(version) if !plan.headings.is_empty() => version,
             Some(version) if plan.has_uncertain_count() => {
@@ -46,17 +47,18 @@ impl Session<'_> {
             }
             _ => return Ok((Rows::of([])?, count)),
         };
-        let rows = self.ledger.read_after_commit(Ok(PagedQuery::returned_by(plan.clone(), version)))?;
+        let rows = self.ledger.read_after_commit(Ok(PagedQuery::returned_by(plan, version)))?;
         let count = rows.left;
         Ok((rows, count))
     }
 
     /// Returns the version, unless there was nothing to write. The count is known only if it had to read first.
-    fn commit_for_effect(&mut self, plan: &WritePlan) -> Checked<(Option<Version>, u64)> {
+    /// It leaves in `plan` the one whose names the commit has gone by.
+    fn commit_for_effect(&mut self, plan: &mut Arc<WritePlan>) -> Checked<(Option<Version>, u64)> {
         let is_repeatable = self.settings.is_repeatable();
         let mut transaction = self.end();
         let Command::PlannedWrite(reading) = plan.for_effect() else {
-            transaction.note_plan(plan.planned_at);
+            transaction.note_meaning(&plan.meaning.clone().without_names());
             return Ok((Some(transaction.commit_with(&mut self.ledger, vec![plan.statement.clone()])?), 0));
         };
         // What the client has been shown cannot be read again.
@@ -69,6 +71,7 @@ impl Session<'_> {
                 return Ok((None, count));
             }
             tries_left -= 1;
+            plan.follow(&self.ledger.catalogue());
             match transaction.commit_with(&mut self.ledger, Vec::new()) {
                 Err(problem) if problem.code == "40001" && tries_left > 0 => self.ledger.back_off()?,
                 committed => return Ok((Some(committed?), count)),

@@ -6,7 +6,7 @@ use super::{Binder, find_columns, find_stored_table};
 use crate::batches::Batches;
 use crate::error::Checked;
 use crate::syntax::{Batch, Statement};
-use crate::{Command, quoted_name};
+use crate::{Command, Meaning, quoted_name};
 
 /// Most tables take this many rows in one transaction.
 const USUAL_SIZE: u64 = 1000;
@@ -19,6 +19,7 @@ impl<'a> Binder<'a> {
             Statement::Delete(delete) => ("DELETE", &delete.target, &[][..], &delete.returning),
             _ => unreachable!("the grammar takes no other write"),
         };
+        let noting = self.blank();
         self.write(&batch.write, catalogue)?;
         let (_, table) = find_stored_table(catalogue, &target.table)?;
         let assigned = find_columns(table, set.iter().map(|(name, _)| name))?;
@@ -29,10 +30,12 @@ impl<'a> Binder<'a> {
                 .head
                 .unsupported("BATCH goes by the primary key, so it cannot set that", "use a plain UPDATE"));
         }
+        assigned.iter().chain(&table.primary_key).for_each(|&column| noting.note_name(table, Some(column), true));
         let key = table.primary_key.iter().map(|column| quoted_name(&table.columns[column.index()].name));
         Ok(Command::Batches(Box::new(Batches {
             verb,
             sql: None,
+            meaning: Meaning::EMPTY,
             head: batch.head,
             filter: batch.filter,
             from: format!("{} AS {}", quoted_name(&table.name), quoted_name(&target.called.text)),

@@ -46,6 +46,7 @@ impl<'a> Binder<'a> {
         let (table, column, called) = self.stored_column(qualifier.as_ref(), name)?.ok_or_else(misused)?;
         let is_date = function == "erased_at";
         let Some(erasable) = table.erasable(column) else {
+            self.note_unmarked(table, column);
             return Ok((Formula::NULL, Kind::of(&if is_date { Type::NOW } else { Type::Integer })));
         };
         let mark = if is_date { erasable.erased_at } else { erasable.erased_by };

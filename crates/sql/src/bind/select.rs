@@ -227,6 +227,7 @@ impl<'a> Binder<'a> {
             Item::Star { table, span } => {
                 for named in self.tables_called(table.as_ref())? {
                     for (id, column) in named.table.visible_columns() {
+                        self.note_name(named.table, Some(id), false);
                         let (value, kind) = column_value(named.slots.start + id.index(), &column.kind);
                         plan.outputs.push(value);
                         plan.headings.push(Heading { name: column.name.clone(), kind });

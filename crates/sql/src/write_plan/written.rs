@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use troth_model::{ColumnId, Condition, Datum, Height, Moment, Statement, Value, Version, Versions, sorting};
+use troth_model::{
+    Catalogue, ColumnId, Condition, Datum, Height, Moment, Statement, Value, Version, Versions, sorting,
+};
 
 use super::{Layout, OnConflict, Row, Source, WritePlan, as_rows, with_hidden};
-use crate::{Plan, ValueError};
+use crate::{Plan, SqlError, ValueError};
 
 impl WritePlan {
     /// The query whose rows [`Self::returned_by_commit`] takes. The write must have been the only one to its table in the
@@ -21,6 +23,14 @@ impl WritePlan {
             return self.reading(Condition::Or(vec![marked(mark), marked(ColumnId::UNTIL)]), Versions::All);
         }
         self.reading(marked(mark), Versions::All)
+    }
+
+    /// Fails if its names meant other objects when the write committed as `version`. It was planned by `catalogue`.
+    pub fn check_names_at(&self, version: Version, catalogue: &Catalogue) -> Result<(), SqlError> {
+        // A change of the schema takes effect at the end of its block.
+        let before = Height(version.height().0 - 1);
+        let returned = Plan { outputs: self.outputs.clone(), ..self.reading(Condition::TRUE, Versions::Live) };
+        self.meaning.check_at(before, &returned, catalogue)
     }
 
     pub fn returned_by_commit(&self, found: Vec<Vec<Datum>>) -> Result<Vec<Vec<Datum>>, ValueError> {

@@ -202,7 +202,7 @@ impl History {
         let catalogue = self.test_chain.catalogue();
         let change = troth_sql::change_of_schema("ALTER TABLE log RENAME id TO n", catalogue, troth_sql::Zone::Utc);
         let mut insert = troth_client::TransactionBody::from(self.test_chain.statements("INSERT INTO log VALUES (1)"));
-        insert.note_plan(catalogue.altered_at());
+        insert.meaning.planned_at = Some(catalogue.altered_at());
         let id = self.approved(vec![Change::Schema(change.unwrap())]);
         self.sql("committed", &format!("ENACT '{id}'"));
         self.send("table_altered", &TestChain::key(1), insert);

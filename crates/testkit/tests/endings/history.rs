@@ -112,7 +112,7 @@ impl History {
     fn read_first(&mut self) {
         let read = |height, table| TransactionBody {
             stamped_at: None,
-            planned_at: None,
+            meaning: Default::default(),
             reads: Some(Reads {
                 height: Height(height),
                 ranges: vec![Range { table, condition: Condition::TRUE, last: None }],

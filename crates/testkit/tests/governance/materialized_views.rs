@@ -231,7 +231,7 @@ fn a_hot_group_aborts_nothing_and_no_sum_can_be_filled_up() {
         let reads = Some(Reads { height, ranges: vec![read] });
         let body = troth_client::TransactionBody {
             stamped_at: None,
-            planned_at: None,
+            meaning: Default::default(),
             reads,
             statements: network.chain.statements(&sql),
         };

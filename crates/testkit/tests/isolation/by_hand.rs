@@ -79,7 +79,7 @@ impl Forger {
         let reads = self.0.maybe(25, || Reads { height, ranges: self.0.several(0..=2, || self.range()) });
         TransactionBody {
             stamped_at: None,
-            planned_at: None,
+            meaning: Default::default(),
             reads,
             statements: self.0.several(0..=2, || self.statement()),
         }

@@ -72,7 +72,7 @@ fn life_after_a_slow_reading(life: Option<Duration>) -> Duration {
     let now = chain.header().time.after(8 * SECOND);
     let stage = Stage::new(&chain, 0, |_, request, _| Response::after(8 * SECOND, chain.serve(request, now).unwrap()));
     let phone = stage.phone(&chain, 1, Limits { life, ..Limits::default() });
-    let write = stage.run(phone.unsigned(TestChain::key(0).public(), Vec::new())).unwrap();
+    let (write, _) = stage.run(phone.unsigned(TestChain::key(0).public(), Vec::new())).unwrap();
     write.expiry.since(now)
 }
 

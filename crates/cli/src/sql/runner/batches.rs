@@ -38,7 +38,7 @@ impl Runner {
                 Ok(None) => return Report::Cancelled,
                 Err(error) => return Report::invalid(error),
             };
-        match batches.write(&found.rows, &self.catalogue()) {
+        match batches.write(&found.rows, found.warrant.header.history().name, &self.catalogue()) {
             Ok(Command::Write(statements)) => self.commit(statements.into()),
             Ok(Command::PlannedWrite(plan)) => self.write(plan),
             Ok(_) => unreachable!("it is an UPDATE or a DELETE"),

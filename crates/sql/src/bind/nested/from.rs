@@ -92,6 +92,7 @@ impl<'a> Binder<'a> {
                     return Err(span.mistake(problem, "use ON").of(ErrorKind::UnknownColumn));
                 };
                 column.reach = Reach::ByTable;
+                self.note_column(&name, column.stored, true);
                 Ok((column.formula.clone(), column.heading.kind.clone()))
             };
             let (left, right) = (take(&mut columns[first..middle])?, take(&mut columns[middle..])?);
@@ -247,10 +248,8 @@ impl<'a> Binder<'a> {
     fn view(&mut self, view: &'a View, span: Span) -> Checked<Bound> {
         let dialect = Dialect::of_planner(self.nesting().catalogue.dialect_of(view).into());
         let select = view::parse(dialect, &view.query)?;
-        // Another view finds it by its id, which no name can change.
-        if let Some(noted) = self.reused_name.filter(|_| self.nesting().view.is_none()) {
-            noted.replace(noted.take().max(crate::reused_names::of_view(view)));
-        }
+        let catalogue = self.nesting().catalogue;
+        self.note_view(view, catalogue);
         self.charge(view.query.len() / 16, Span::default())?;
         let common_names = mem::take(&mut self.nesting().common_names);
         let own_mentions = Mentions::within(self.depth);

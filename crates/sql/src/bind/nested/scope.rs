@@ -135,7 +135,10 @@ impl Binder<'_> {
             (Some(column), _) if in_schema && !column.is_in_schema => {
                 Err(name.span.mistake("an alias is in no schema", "drop `public.`").of(ErrorKind::UnknownTable))
             }
-            (Some(column), _) => Ok((self.copy(&column.formula, name.span)?, column.heading.kind)),
+            (Some(column), _) => {
+                self.note_column(&name.text, column.stored, true);
+                Ok((self.copy(&column.formula, name.span)?, column.heading.kind))
+            }
             (None, Some(table)) => Err(scope.no_table(table)),
             (None, None) => Err(scope.no_column(None, name)),
         }
@@ -161,6 +164,7 @@ impl Binder<'_> {
             );
         }
         for column in columns {
+            self.note_column(&column.heading.name, column.stored, false);
             plan.outputs.push(self.copy(&column.formula, span)?);
             plan.headings.push(column.heading);
         }

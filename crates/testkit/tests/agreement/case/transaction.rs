@@ -63,7 +63,12 @@ impl Case {
         let is_changed = self.read(plan, &[])?.0 != before;
         let ending = self.ending(
             0,
-            TransactionBody { stamped_at: None, planned_at: None, reads: Some(reads), statements: Vec::new() },
+            TransactionBody {
+                stamped_at: None,
+                meaning: Default::default(),
+                reads: Some(reads),
+                statements: Vec::new(),
+            },
         );
         assert!(!is_changed || ending != Ending::Committed, "the answer changed, and its ranges missed that");
         Some(is_changed)

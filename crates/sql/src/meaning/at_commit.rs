@@ -1,0 +1,85 @@
+//! How validators hold a transaction to its [`Meaning`], with no more than every version of the rules can check.
+//!
+//! A name passes on only by a proposal, and an enacted proposal is a row that keeps its whole encoding. So a reader reports as read
+//! the enacted proposals whose bytes take one of its names away. The match may be true by chance, which costs an abort, but it is
+//! never missed. Any other proposal aborts nothing.
+
+use troth_model::{
+    Catalogue, ColumnId, Comparison, Condition, Dependency, Guard, Range, Statement, Version,
+    system::{erasures, proposals},
+    wire,
+};
+
+use super::{Meaning, Resolved, Unerased};
+
+impl Meaning {
+    /// What a transaction must report beside its ranges, which go by ids that nobody writes once their names have passed on.
+    pub fn range_of_names(&self, catalogue: &Catalogue) -> Option<Range> {
+        let (table, _) = catalogue.find(proposals::NAME).filter(|_| !self.names.is_empty())?;
+        let is_enacted = Condition::Not(Condition::IsNull(proposals::ENACTED_AT).into());
+        let takes_name = self.names.iter().map(|name| Condition::Like(proposals::ENCODED, name.pattern()));
+        Some(Range {
+            table,
+            condition: Condition::And(vec![is_enacted, Condition::Or(takes_name.collect())]),
+            last: None,
+        })
+    }
+
+    /// The guard that fails if a value has been erased where the transaction relies on there being no erasure.
+    pub fn guard_of_erasures(&self, catalogue: &Catalogue) -> Option<Statement> {
+        let (ledger, _) = catalogue.find(erasures::NAME).filter(|_| !self.unerased.is_empty())?;
+        let forbidden = self.unerased.iter().map(|&unerased| {
+            let (table, rest) = match unerased {
+                Unerased::Column(table, column) => {
+                    (table, Condition::equal(erasures::COLUMN_ID, i64::from(column.0).into()))
+                }
+                Unerased::TableAfter(table, height) => {
+                    (table, Condition::Compare(ColumnId::SINCE, Comparison::Greater, Version::end_of(height).0.into()))
+                }
+            };
+            Condition::And(vec![Condition::equal(erasures::TABLE_ID, i64::from(table.0).into()), rest])
+        });
+        Some(Statement::Guard(Guard::of_count(ledger, Condition::Or(forbidden.collect()), 0)))
+    }
+}
+
+impl Resolved {
+    /// A pattern for LIKE that every proposal matches by which this name comes to mean another object.
+    ///
+    /// A table or a column must first lose its name, by a [`troth_model::Renaming`]. A materialized view can lose its name
+    /// without that being spelt out, but not the object that takes it.
+    fn pattern(&self) -> String {
+        let mut bytes = match self.object {
+            Dependency::Table(id) => wire::encode(&(id, None::<ColumnId>)),
+            Dependency::Column(id, column) => wire::encode(&(id, Some(column))),
+            Dependency::View(_) => Vec::new(),
+        };
+        bytes.extend(wire::encode(&(self.name.len() as u32)));
+        // A pattern is UTF-8, so it can spell only the bytes after the last one that is not ASCII.
+        let spelt = bytes.rsplit(|byte| !byte.is_ascii()).next().unwrap_or_default();
+        let mut pattern = String::from("%");
+        for letter in spelt.iter().map(|&byte| char::from(byte)).chain(self.name.chars()) {
+            pattern.extend(matches!(letter, '%' | '_' | '\\').then_some('\\').into_iter().chain([letter]));
+        }
+        pattern + "%"
+    }
+}
+
+#[test]
+fn a_pattern_finds_the_renaming_of_its_object_among_any_bytes() {
+    use troth_model::{Renaming, TableId, Value, row};
+    let ids = [0, 9, b'%'.into(), b'\\'.into(), b'_'.into(), 127, 128, 0xc3, 256, 1023].map(TableId);
+    let names = ["a", "50%_\\", "größe", &"x".repeat(b'%'.into())];
+    for (table, column) in ids.into_iter().flat_map(|id| [None, Some(2), Some(b'_')].map(|it| (id, it.map(ColumnId)))) {
+        for name in names {
+            let object = column.map_or(Dependency::Table(table), |column| Dependency::Column(table, column));
+            let pattern = Resolved { name: name.into(), object, is_written: true }.pattern();
+            let matches = |from: &str| {
+                let renaming = wire::encode(&Renaming { table, column, from: from.into(), to: "other".into() });
+                let encoded = Value::Bytes([&[0xf0, 0xb8, 1], &renaming[..], &[0x80]].concat());
+                Condition::Like(ColumnId(0), pattern.clone()).selects(&row::cells(&[encoded]))
+            };
+            assert!(matches(name) && !matches(&format!("{name}s")), "{table:?} {column:?} {name}");
+        }
+    }
+}
