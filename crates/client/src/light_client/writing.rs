@@ -33,7 +33,7 @@ impl<D: Platform> LightClientOn<D> {
         };
         match self.outcome(id).await {
             Outcome::Included { receipt, .. } if receipt.ending == Ending::Committed => {
-                Ok(PagedQuery::returned_by(plan, receipt.version))
+                Ok(PagedQuery::returned_later(plan, receipt.version, &self.catalogue()).map_err(Invalid::from)?)
             }
             Outcome::Unknown(error) => Err(error.into()),
             _ => Err(Invalid::NotCommitted.into()),
@@ -42,21 +42,29 @@ impl<D: Platform> LightClientOn<D> {
 
     /// The expiry counts from [`Self::time`]. By a fast wall clock it could let a liar keep the write for a day.
     pub async fn sign(&self, key: &SecretKey, intent: impl Into<TransactionBody>) -> Result<SignedTransaction, Unsent> {
-        Ok(self.unsigned(key.public(), intent).await?.sign(self.history(), key))
+        let (transaction, history) = self.unsigned(key.public(), intent).await?;
+        Ok(transaction.sign(history, key))
     }
 
-    /// The same, for a key that is held elsewhere.
-    pub async fn unsigned(&self, signer: PublicKey, intent: impl Into<TransactionBody>) -> Result<Transaction, Unsent> {
+    /// The same, for a key that is held elsewhere. It comes with the history to sign it for.
+    pub async fn unsigned(
+        &self,
+        signer: PublicKey,
+        intent: impl Into<TransactionBody>,
+    ) -> Result<(Transaction, History), Unsent> {
         // It would be signed for a history that has ended, and be left in the home with an unknown outcome.
         if let Some(restart) = self.client().restart() {
             return Err(crate::Error::Restarted(restart).into());
         }
-        // Asking for the time may bring a newer catalogue than the one that planned the writes.
-        let intent = intent.into().planned_by(&self.catalogue());
+        // Asking for the time may bring another catalogue or history than the writes were planned under.
+        let (mut intent, catalogue) = (intent.into(), self.catalogue());
+        self.note_history(&mut intent.meaning);
         // The usual life only has to outlast the timeout, but a life that the caller has chosen is a promise.
         let time = if self.limits().life.is_some() { self.earliest_time().await? } else { self.time().await? };
         self.writers().iter().for_each(|writer| writer.note_sent(&intent.statements));
-        Ok(Client::unsigned(signer, intent, time.after(self.limits().life()), self.salt())?)
+        self.client().check_history_is(intent.meaning.history)?;
+        let history = self.client().history_of(&intent);
+        Ok((Client::unsigned(signer, intent, &catalogue, time.after(self.limits().life()), self.salt())?, history))
     }
 
     /// Like [`Self::time`], but a request that was held up on its way out makes it at most [`LATENESS_MAX`] too late.
