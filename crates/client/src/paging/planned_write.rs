@@ -16,7 +16,7 @@ pub(super) struct PlannedWrite {
     found_bytes: usize,
     stage: Stage,
     /// What an earlier stage has read.
-    ranges: Vec<Range>,
+    pub ranges: Vec<Range>,
     pub has_shown_own_writes: bool,
     signing: Signing,
     /// The height that its transaction sees, if an earlier statement has fixed that.

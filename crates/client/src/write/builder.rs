@@ -20,6 +20,8 @@ pub struct TransactionBuilder {
     is_read_only: bool,
     /// If not, guards check all that its reads have decided, and those only fix the height for later queries.
     reports_reads: bool,
+    /// How many of its statements there were after the last one whose reads only guards check.
+    guarded_until: usize,
     /// The date of the state that it reads.
     date: Option<Timestamp>,
     /// See [`Self::set_now`].
@@ -193,6 +195,8 @@ impl TransactionBuilder {
         let place = place.ok_or(Invalid::NoSavepoint(name))?;
         let Savepoint { statements, effects, was_spoiled, .. } = self.savepoints[place];
         if action == SavepointAction::RollBackTo {
+            // The guards go with their statements, but the caller has seen what they protected.
+            self.reports_reads |= self.guarded_until > statements;
             self.intent.statements.truncate(statements);
             self.effects.truncate(effects);
             self.is_spoiled = was_spoiled || self.height.is_none();
@@ -252,6 +256,9 @@ impl TransactionBuilder {
             self.note_reads(height, [earlier_ranges, ranges, schema_ranges].concat());
         }
         self.intent.statements.extend(guarded.unwrap_or(statements));
+        if is_guarded {
+            self.guarded_until = self.intent.statements.len();
+        }
         self.is_reading = false;
         reading.finish()
     }
