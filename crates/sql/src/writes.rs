@@ -2,7 +2,7 @@
 //! was made under, and validators abort it if that no longer holds.
 
 use std::{ops::Deref, vec};
-use troth_model::Statement;
+use troth_model::{Statement, TableId};
 
 use crate::Meaning;
 
@@ -17,7 +17,14 @@ impl Writes {
     /// Whether a change that the client has not heard of would only abort them, where a new plan would do what is meant.
     #[inline(never)]
     pub(crate) fn rests_on_unseen_changes(&self) -> bool {
-        self.meaning.unmarked_columns().next().is_some()
+        self.meaning.unmarked_columns().next().is_some() || self.iter().flat_map(Self::tables_in_scope).next().is_some()
+    }
+
+    /// The tables that `statement` names, if it sets the scope of a key.
+    pub fn tables_in_scope(statement: &Statement) -> impl Iterator<Item = TableId> {
+        let privileges =
+            if let Statement::SetScope { scope, .. } = statement { scope.privileges.as_ref() } else { None };
+        privileges.into_iter().flatten().filter_map(|privilege| privilege.table)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What is to be signed, and what validators must check besides so that it means at its commit what it meant when it was made.
 
-use troth_model::{Catalogue, Height, Reads, Statement, Timestamp};
+use troth_model::{Catalogue, Condition, Guard, Height, Reads, Statement, Timestamp};
 use troth_sql::{Meaning, Writes};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -18,6 +18,11 @@ impl TransactionBody {
     pub fn into_parts(self, catalogue: &Catalogue) -> (Option<Reads>, Vec<Statement>) {
         let Self { mut reads, mut statements, meaning, .. } = self;
         reads.iter_mut().for_each(|reads| reads.ranges.extend(meaning.range_of_names(catalogue)));
+        // Validators hold a scope's tables to no plan, but they hold a guard's. This one is always true.
+        let nothing = |table| Statement::Guard(Guard::of_count(table, Condition::Or(Vec::new()), 0));
+        let mut scoped = Vec::from_iter(statements.iter().flat_map(Writes::tables_in_scope));
+        scoped.dedup();
+        statements.extend(scoped.into_iter().map(nothing));
         let has_tables = statements.iter().flat_map(Statement::tables).next().is_some();
         // Validators take nothing beside an ERASE, and it cannot bring a value back.
         if has_tables && !statements.iter().any(|statement| matches!(statement, Statement::Erase(_))) {
