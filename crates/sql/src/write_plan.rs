@@ -332,7 +332,9 @@ impl WritePlan {
             cells.push(Cell::Int(time.int()));
         }
         for (column, expression) in set {
-            new[column.index()] = Value::Null;
+            // A new value has no marks.
+            let companions = self.table.erasable(*column).into_iter().flat_map(|erasable| erasable.cells());
+            companions.chain([*column]).for_each(|cell| new[cell.index()] = Value::Null);
             if self.foreseen_block.is_some() || !expression.mentions(ColumnId::NOW) {
                 let value = expression.evaluate(&cells)?.cell()?.to_value();
                 new[column.index()] = admitted(Some(value), &self.table.columns[column.index()])?;

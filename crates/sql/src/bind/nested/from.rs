@@ -188,7 +188,7 @@ impl<'a> Binder<'a> {
 
     fn stored_table(&mut self, written: &syntax::Source, name: &Name) -> Checked<Input> {
         let catalogue = self.nesting().catalogue;
-        let (id, table, names) = match self.nesting().view {
+        let (id, table, mut names) = match self.nesting().view {
             Some(view) => catalogue.table_named_in(view, &name.text).ok_or_else(|| {
                 name.span.mistake(format!("the view knows no table `{}`", name.text), "ask its tables")
             })?,
@@ -197,6 +197,11 @@ impl<'a> Binder<'a> {
                 (id, table, Vec::from_iter(table.columns.iter().map(|column| column.name.clone())))
             }
         };
+        // A view sees the marks that its columns have gained since it was declared. No name means a column that has none.
+        let width = (0..table.columns.len()).rfind(|&place| table.is_companion(place)).map_or(0, |last| last + 1);
+        for (place, column) in table.columns[..width].iter().enumerate().skip(names.len()) {
+            names.push(if table.is_companion(place) { column.name.clone() } else { String::new() });
+        }
         let mut source = Source::new(id, table, self.see(&table.name, table).start);
         self.choose_versions(written, &mut source);
         let nesting = self.nesting();
@@ -205,8 +210,10 @@ impl<'a> Binder<'a> {
             source.slots.clone().zip(&table.columns).zip(names).enumerate().map(|(n, ((slot, column), name))| {
                 let (formula, kind) = column_value(slot, &column.kind);
                 // A view goes on seeing a column that is dropped later, which it knows by an earlier name.
-                let is_hidden =
-                    n < ColumnId::HIDDEN || table.is_companion(n) || table.is_hidden(n) && name == column.name;
+                let is_hidden = name.is_empty()
+                    || n < ColumnId::HIDDEN
+                    || table.is_companion(n)
+                    || table.is_hidden(n) && name == column.name;
                 (Heading { name, kind }, formula, if is_hidden { Reach::ByName } else { Reach::Full })
             });
         let first = self.nesting().scope.columns.len();
