@@ -62,6 +62,9 @@ impl Table {
     }
 }
 
+/// A table, and the columns that are set in it unless its rows are deleted.
+type Write = (TableId, Option<Vec<ColumnId>>);
+
 impl Catalogue {
     /// The tables that the actions of foreign keys may write to if `statement` runs.
     #[inline(never)]
@@ -75,6 +78,18 @@ impl Catalogue {
 
     /// The same for a write that sets these columns of `table`, or else deletes its rows.
     pub fn cascades_from(&self, table: TableId, set: Option<Vec<ColumnId>>) -> Vec<TableId> {
+        self.cascade(table, set).0
+    }
+
+    /// Whether such a write, or an action that it causes, may change the primary key of a row of `table`.
+    pub fn may_move_rows(&self, table: TableId, set: Option<Vec<ColumnId>>) -> bool {
+        let key = self.table(table).map_or(&[][..], |table| &table.primary_key);
+        let (_, writes) = self.cascade(table, set);
+        writes.iter().any(|(written, set)| *written == table && set.iter().flatten().any(|column| key.contains(column)))
+    }
+
+    /// The tables that the actions reach, and all the writes, beginning with the given one.
+    fn cascade(&self, table: TableId, set: Option<Vec<ColumnId>>) -> (Vec<TableId>, Vec<Write>) {
         let mut writes = vec![(table, set)];
         let mut reached = Vec::new();
         let mut done = 0;
@@ -100,6 +115,6 @@ impl Catalogue {
             }
             done += 1;
         }
-        reached
+        (reached, writes)
     }
 }

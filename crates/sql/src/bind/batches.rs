@@ -21,14 +21,15 @@ impl<'a> Binder<'a> {
         };
         let noting = self.blank();
         self.write(&batch.write, catalogue)?;
-        let (_, table) = find_stored_table(catalogue, &target.table)?;
+        let (id, table) = find_stored_table(catalogue, &target.table)?;
         let assigned = find_columns(table, set.iter().map(|(name, _)| name))?;
         if !returning.is_empty() || !target.rows.joins.is_empty() {
             return Err(batch.head.unsupported("BATCH takes no FROM, USING or RETURNING", "use a subquery"));
-        } else if assigned.iter().any(|column| table.primary_key.contains(column)) {
-            return Err(batch
-                .head
-                .unsupported("BATCH goes by the primary key, so it cannot set that", "use a plain UPDATE"));
+        } else if catalogue.may_move_rows(id, (!set.is_empty()).then(|| assigned.clone())) {
+            return Err(batch.head.unsupported(
+                "BATCH goes by the primary key, so neither it nor a cascade may set that",
+                "leave out BATCH",
+            ));
         }
         assigned.iter().chain(&table.primary_key).for_each(|&column| noting.note_name(table, Some(column), true));
         let key = table.primary_key.iter().map(|column| quoted_name(&table.columns[column.index()].name));
