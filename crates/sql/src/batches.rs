@@ -77,15 +77,21 @@ impl Batches {
 
     /// How to go on from where it has stopped. If the last write `may_have_committed`, that depends on its outcome.
     pub fn advice(&self, may_have_committed: bool) -> String {
-        let words = |after: Option<&str>| {
-            format!("BATCH {}{}", self.size, after.map_or(String::new(), |key| format!(" AFTER {key}")))
-        };
-        let advice = format!("to go on, put `{}` before the same write", words(self.after()));
+        let advice = format!("to go on, put `{}` before the same write", self.resumption());
         match &self.end {
             _ if !may_have_committed => advice,
-            Some(end) => format!("{advice}, or `{}` if the last transaction has committed", words(Some(end))),
+            Some(end) => format!("{advice}, or `{}` if the last transaction has committed", self.prefix(Some(end))),
             None => format!("{advice}, unless the last transaction has committed"),
         }
+    }
+
+    /// What to put before the same write, so that it goes on after the last range that has committed.
+    pub fn resumption(&self) -> String {
+        self.prefix(self.after())
+    }
+
+    fn prefix(&self, after: Option<&str>) -> String {
+        format!("BATCH {}{}", self.size, after.map_or(String::new(), |key| format!(" AFTER {key}")))
     }
 
     fn after(&self) -> Option<&str> {

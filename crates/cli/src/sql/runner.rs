@@ -169,11 +169,7 @@ impl Runner {
 
     /// A transaction stays outstanding until its proven outcome has been printed, so that no crash can lose that.
     pub fn print(&self, report: Report, style: Style) -> io::Result<()> {
-        let settled = match &report {
-            Report::Included { receipt, .. } => Some(receipt.id),
-            Report::Expired { id } => Some(*id),
-            _ => None,
-        };
+        let settled = report.settled();
         report.print(self.format, style)?;
         settled.into_iter().for_each(|id| self.light_client.forget(id));
         Ok(())

@@ -31,6 +31,9 @@ pub fn print(report: Report) -> io::Result<()> {
             ("signers", json!(fork.signers_of_both())),
         ],
         Report::Violation(reason) => vec![("reason", json!(reason.to_string())), ("code", json!(reason.code()))],
+        Report::Partial { reason, transactions, resume } => {
+            vec![("reason", json!(reason)), ("transactions", json!(transactions)), ("resume", json!(resume))]
+        }
         Report::Expired { id, .. } => vec![("id", json!(id.to_string()))],
         Report::Unknown { id, reason } => vec![("id", json!(id.to_string())), ("reason", json!(reason))],
         Report::Invalid { reason, .. } | Report::Refused { reason } | Report::Timeout { reason } => {

@@ -55,6 +55,14 @@ pub enum Report {
         reason: String,
         stall: Box<Stall>,
     },
+    /// A `BATCH` has stopped after some of its transactions have committed. The one that stopped it has changed nothing.
+    Partial {
+        reason: String,
+        /// How many have committed.
+        transactions: u64,
+        /// What to put before the same write to go on, such as `BATCH 500 AFTER ('12000')`.
+        resume: String,
+    },
     /// Evidence that `troth verify` found to be sound.
     Fork(Fork),
     /// By Ctrl-C in the shell.
@@ -70,7 +78,8 @@ Exit codes, of which the highest counts:
   2  the command line is wrong
   3  a write was aborted, rejected or expired: it is proven to have changed nothing
   4  time ran out, or a write's outcome is unknown
-  5  an answer was refused";
+  5  an answer was refused
+  6  a BATCH stopped after a part of it had committed, so go on from there and do not redo it";
 
     pub fn invalid(reason: impl Display) -> Self {
         Self::Invalid { reason: reason.to_string(), excerpt: None }
@@ -96,6 +105,7 @@ Exit codes, of which the highest counts:
             Self::Invalid { .. } => "invalid",
             Self::Refused { .. } => "refused",
             Self::Timeout { .. } | Self::Stalled { .. } => "timeout",
+            Self::Partial { .. } => "partial",
             Self::Fork(_) => "fork",
             Self::Cancelled => "cancelled",
         }
@@ -109,7 +119,36 @@ Exit codes, of which the highest counts:
             Self::Included { .. } | Self::Violation(_) | Self::Expired { .. } => 3,
             Self::Unknown { .. } | Self::Timeout { .. } | Self::Stalled { .. } | Self::Cancelled => 4,
             Self::Refused { .. } => 5,
+            Self::Partial { .. } => 6,
         }
+    }
+
+    /// The transaction whose ending it proves.
+    pub fn settled(&self) -> Option<TransactionId> {
+        match self {
+            Self::Included { receipt, .. } => Some(receipt.id),
+            Self::Expired { id } => Some(*id),
+            _ => None,
+        }
+    }
+
+    /// Turns the report of the transaction that has stopped a `BATCH` into that of the whole, of which so many have committed.
+    #[must_use]
+    pub fn after_committed(self, transactions: u64, resume: String) -> Self {
+        let status = self.status();
+        let why = match self {
+            _ if transactions == 0 => return self,
+            Self::Unknown { .. } => return self,
+            Self::Included { receipt, .. } => receipt.ending.reason().map(Reason::to_string),
+            Self::Violation(reason) => Some(reason.to_string()),
+            Self::Invalid { reason, .. }
+            | Self::Refused { reason }
+            | Self::Timeout { reason }
+            | Self::Stalled { reason, .. } => Some(reason),
+            _ => None,
+        };
+        let reason = why.map_or(status.into(), |why| format!("{status}: {why}"));
+        Self::Partial { reason, transactions, resume }
     }
 
     pub fn print(self, format: Format, layout: Style) -> io::Result<()> {
@@ -171,6 +210,9 @@ Exit codes, of which the highest counts:
                 format!("{reason}\nIts ending is not proven. Before you redo it, ask again:\n  troth outcome {id}")
             }
             Self::Stalled { reason, .. } => format!("{reason} with --max-age"),
+            Self::Partial { reason, transactions, .. } => {
+                format!("{}\nBefore that, {} of it committed", inert(&reason), count(transactions, "transaction"))
+            }
             Self::Cancelled => "no rows are shown, since they might not be all".into(),
             Self::Invalid { reason, excerpt: Some(excerpt) } => format!("{reason}\n{excerpt}"),
             Self::Invalid { reason, .. } | Self::Refused { reason } | Self::Timeout { reason } => reason,

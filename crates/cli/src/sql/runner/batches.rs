@@ -1,4 +1,4 @@
-//! `BATCH`. The outcome that is printed is that of the last transaction.
+//! `BATCH`. The outcome that is printed is that of the last transaction, unless that has stopped it halfway.
 
 use super::{Report, Runner, show};
 use troth_model::{Ending, Reason};
@@ -6,14 +6,12 @@ use troth_sql::{Batches, Command};
 
 impl Runner {
     pub(super) fn write_in_batches(&mut self, mut batches: Batches) -> Report {
-        let mut aborts = 0;
-        loop {
+        let (mut committed, mut aborts) = (0, 0);
+        let last = loop {
             let report = self.write_batch(&mut batches);
-            let Report::Included { receipt, .. } = &report else {
-                show::note(&format!("It has stopped; {}.", batches.advice(matches!(report, Report::Unknown { .. }))));
-                return report;
-            };
+            let Report::Included { receipt, .. } = &report else { break report };
             aborts = if let Ending::Aborted(_) = receipt.ending { aborts + 1 } else { 0 };
+            committed += u64::from(receipt.ending == Ending::Committed);
             let goes_on = match receipt.ending {
                 Ending::Committed if !batches.advance() => return report,
                 Ending::Committed => true,
@@ -22,11 +20,13 @@ impl Runner {
                 Ending::Rejected(_) => false,
             };
             if !goes_on {
-                show::note(&format!("It has stopped; {}.", batches.advice(false)));
-                return report;
+                break report;
             }
             self.light_client.forget(receipt.id);
-        }
+        };
+        show::note(&format!("It has stopped; {}.", batches.advice(matches!(last, Report::Unknown { .. }))));
+        last.settled().into_iter().filter(|_| committed > 0).for_each(|id| self.light_client.forget(id));
+        last.after_committed(committed, batches.resumption())
     }
 
     fn write_batch(&mut self, batches: &mut Batches) -> Report {
