@@ -169,6 +169,7 @@ impl Sender<'_> {
                 &self.key,
                 TransactionBody {
                     stamped_at: None,
+                    computed_insert: None,
                     meaning: troth_sql::Meaning::of_plan_at(self.altered_at),
                     reads,
                     statements,

@@ -261,10 +261,11 @@ impl Transaction {
         let rows = rows.inspect_err(|_| self.note_meaning(&draft.meaning_of_failure()));
         let rows = rows.map_err(|problem| (problem, draft.failed_reads().cloned()))?;
         let (effects, height) = (is_write.then(|| draft.effects().clone()), draft.height());
-        let TransactionBody { reads, mut statements, stamped_at, meaning } =
+        let TransactionBody { reads, mut statements, stamped_at, meaning, computed_insert } =
             draft.close().map_err(|invalid| (invalid.into(), None))?;
         (self.intent.stamped_at, self.now) = (self.intent.stamped_at.or(stamped_at), self.now.or(stamped_at));
         self.note_meaning(&meaning);
+        self.intent.computed_insert = computed_insert;
         // As in PostgreSQL, a write takes the snapshot too.
         let reads = reads.or(height.filter(|_| is_repeatable).map(|height| Reads { height, ranges: Vec::new() }));
         let writes = statements.split_off(seen_count);
@@ -315,6 +316,11 @@ impl Transaction {
             "0A000" | "54000" => problem.hint("the rows that this changes cannot be counted, so COMMIT before it"),
             _ => problem,
         })?)
+    }
+
+    /// See [`WritePlan::computed_insert`]. It is that of the last statement.
+    pub fn computed_insert(&self) -> Option<Arc<Statement>> {
+        self.intent.computed_insert.clone()
     }
 
     pub fn writes(&self) -> usize {

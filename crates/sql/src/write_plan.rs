@@ -49,6 +49,8 @@ pub struct WritePlan {
     pub(crate) source: Option<Source>,
     /// Whether the rows of its INSERT have come from tables.
     pub(crate) has_read_tables: bool,
+    /// Its INSERT with the rows that its query has given, once it has. They decide the order of the rows that it returns.
+    pub computed_insert: Option<Arc<Statement>>,
     /// Empty without `RETURNING`.
     pub headings: Vec<Heading>,
     /// One for each heading.
@@ -91,6 +93,7 @@ impl WritePlan {
             on_conflict: None,
             source: None,
             has_read_tables: false,
+            computed_insert: None,
             headings: Vec::new(),
             outputs: Vec::new(),
             labels_as_text: Vec::new(),
@@ -125,11 +128,13 @@ impl WritePlan {
             }
             _ => unreachable!("the text alone decides whether it is a write"),
         });
-        Some(fresh.map(|fresh| Self { has_fixed_names: self.has_fixed_names, ..fresh }.into()))
+        let (has_fixed_names, computed_insert) = (self.has_fixed_names, self.computed_insert.clone());
+        Some(fresh.map(|fresh| Self { has_fixed_names, computed_insert, ..fresh }.into()))
     }
 
-    /// Becomes the same write under `catalogue`, if it is valid there.
-    pub fn follow(self: &mut Arc<Self>, catalogue: &Catalogue) {
+    /// Becomes the write that a copy of it has been worked out to, under `catalogue`.
+    pub fn follow(self: &mut Arc<Self>, catalogue: &Catalogue, computed_insert: Option<Arc<Statement>>) {
+        Arc::make_mut(self).computed_insert = computed_insert;
         if let Some(Ok(fresh)) = self.replanned(catalogue) {
             *self = fresh;
         }

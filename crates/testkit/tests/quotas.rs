@@ -204,7 +204,13 @@ fn no_transaction_writes_a_quota_or_is_named_as_its_writer() {
     }
     let stale = test_chain.sign(
         &TestChain::key(2),
-        TransactionBody { stamped_at: None, meaning: Default::default(), reads: Some(reads), statements: Vec::new() },
+        TransactionBody {
+            stamped_at: None,
+            meaning: Default::default(),
+            computed_insert: None,
+            reads: Some(reads),
+            statements: Vec::new(),
+        },
     );
     test_chain.commit(std::slice::from_ref(&stale));
     let ending = test_chain.receipt(stale.id()).unwrap().ending;

@@ -9,10 +9,18 @@ use crate::{
     values::{Thrown, invalid, object},
 };
 use js_sys::{Function, Promise, Uint8Array};
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use troth_client::LightClientOn;
-use troth_model::{PublicKey, Signature, SignedTransaction, TransactionId};
+use troth_model::{PublicKey, Signature, SignedTransaction, Statement, TransactionId};
+use troth_sql::Command;
 use wasm_bindgen::prelude::*;
+
+const COMPUTED_INSERTS_MAX: usize = 64;
+
+thread_local! {
+    /// The [`troth_sql::WritePlan::computed_insert`] of the transactions that were signed last, for [`Core::returned`].
+    static COMPUTED_INSERTS: RefCell<Vec<(TransactionId, Arc<Statement>)>> = const { RefCell::new(Vec::new()) };
+}
 
 #[wasm_bindgen]
 pub struct Draft {
@@ -75,7 +83,11 @@ impl Core {
     ) -> Result<Reading, Thrown> {
         let id = TransactionId::parse(self.light_client.network(), id).map_err(invalid)?;
         let parameters = values::parameters(sql, parameters)?;
-        let write = unless(cancelled.clone(), self.light_client.parse(sql, &parameters)).await??;
+        let mut write = unless(cancelled.clone(), self.light_client.parse(sql, &parameters)).await??;
+        if let Command::PlannedWrite(plan) = &mut write {
+            let insert = COMPUTED_INSERTS.with_borrow(|all| Some(all.iter().find(|(own, _)| *own == id)?.1.clone()));
+            plan.follow(&self.light_client.catalogue(), insert);
+        }
         Ok(Reading::new(self, unless(cancelled, self.light_client.returned(write, id)).await??, None))
     }
 
@@ -125,9 +137,15 @@ impl Draft {
     pub async fn sign(&self, sign: Function, began_ms: f64, cancelled: Promise) -> Result<Vec<u8>, Thrown> {
         let light_client = self.core.for_write_since(began_ms);
         let intent = self.draft.take().close().map_err(invalid)?;
+        let computed_insert = intent.computed_insert.clone();
         let (transaction, history) = unless(cancelled, light_client.unsigned(self.signer, intent)).await??;
         let signature = signature_of(&transaction.message(history), &sign).await?;
-        Ok(transaction.signed_with(history, |_| signature).bytes().into())
+        let signed = transaction.signed_with(history, |_| signature);
+        COMPUTED_INSERTS.with_borrow_mut(|all| {
+            all.extend(computed_insert.map(|insert| (signed.id(), insert)));
+            all.drain(..all.len().saturating_sub(COMPUTED_INSERTS_MAX));
+        });
+        Ok(signed.bytes().into())
     }
 }
 

@@ -254,7 +254,7 @@ impl Runner {
         }
         let report = match self.wait(self.light_client.resolve(&plan)) {
             Some(Ok(intent)) => {
-                plan.follow(&self.catalogue());
+                plan.follow(&self.catalogue(), intent.computed_insert.clone());
                 self.commit(intent)
             }
             Some(Err(Unsent::Unanswered(Error::Answer(error)))) => Report::invalid(error),

@@ -175,6 +175,11 @@ impl PagedQuery {
         self.write.as_ref()?.plan.stamped_at
     }
 
+    /// See [`WritePlan::computed_insert`].
+    pub(crate) fn computed_insert(&self) -> Option<Arc<Statement>> {
+        self.write.as_ref()?.plan.computed_insert.clone()
+    }
+
     fn at_stage(
         plan: Arc<WritePlan>,
         query: Plan,

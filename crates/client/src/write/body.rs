@@ -1,5 +1,6 @@
 //! What is to be signed, and what validators must check besides so that it means at its commit what it meant when it was made.
 
+use std::sync::Arc;
 use troth_model::{Catalogue, Condition, Guard, Height, Reads, Statement, Timestamp};
 use troth_sql::{Meaning, Writes};
 
@@ -11,6 +12,8 @@ pub struct TransactionBody {
     pub stamped_at: Option<Timestamp>,
     /// What all its statements were made under. The signer's catalogue and history stand in for what this leaves open.
     pub meaning: Meaning,
+    /// See [`troth_sql::WritePlan::computed_insert`]. It is that of the last write that has one, and is not signed.
+    pub computed_insert: Option<Arc<Statement>>,
 }
 
 impl TransactionBody {

@@ -235,6 +235,7 @@ impl TransactionBuilder {
     pub fn finish(&mut self, mut reading: PagedQuery) -> Warrant {
         let (schema_ranges, counts_as_read) = (reading.schema_ranges(), reading.counts_as_read());
         self.intent.stamped_at = self.intent.stamped_at.or(reading.stamped_at());
+        self.intent.computed_insert = reading.computed_insert().or(self.intent.computed_insert.take());
         let meaning = reading.meaning();
         self.intent.meaning.extend(&if counts_as_read { meaning } else { meaning.without_names() });
         let guarded = reading.take_guarded().filter(|_| self.takes_guarded());

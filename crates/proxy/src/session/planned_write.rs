@@ -71,7 +71,7 @@ impl Session<'_> {
                 return Ok((None, count));
             }
             tries_left -= 1;
-            plan.follow(&self.ledger.catalogue());
+            plan.follow(&self.ledger.catalogue(), transaction.computed_insert());
             match transaction.commit_with(&mut self.ledger, Vec::new()) {
                 Err(problem) if problem.code == "40001" && tries_left > 0 => self.ledger.back_off()?,
                 committed => return Ok((Some(committed?), count)),

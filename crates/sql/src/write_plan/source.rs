@@ -72,6 +72,7 @@ impl WritePlan {
             }
             Layout::Replaced { .. } => unreachable!("this is an INSERT"),
         }
+        plan.computed_insert = plan.is_for_effect.then(|| plan.statement.clone().into());
         plan.has_read_tables = !source.query.sources.is_empty();
         if pushdown::fits_in_request(&plan.read()) { Ok(plan) } else { Err(TOO_MANY_KEYS) }
     }

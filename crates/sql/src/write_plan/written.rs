@@ -40,7 +40,9 @@ impl WritePlan {
         let mut rows = as_rows(found);
         // The statement saw each while it was live.
         rows.iter_mut().for_each(|row| row[ColumnId::UNTIL.index()] = Value::Null);
-        if let Some(Source { layout: Layout::Rows(_), .. }) = self.source {
+        if let Some(insert) = self.computed_insert.as_ref().filter(|it| it.written_table() == Some(self.table_id)) {
+            rows = self.in_order_of(&Vec::from_iter(insert.rows().iter().map(|values| with_hidden(values))), rows);
+        } else if let Some(Source { layout: Layout::Rows(_), .. }) = self.source {
             // The rows of the query are gone, but new ids follow their order.
             let identity = self.table.columns.iter().position(|column| column.is_identity()).unwrap_or(0);
             sorting::sort_by(&mut rows, |a, b| a[identity].cmp(&b[identity]));
@@ -77,7 +79,9 @@ impl WritePlan {
     /// or else by the key on which it conflicted. Among rows that are alike, ids rise.
     fn in_order_of(&self, proposed: &[Row], mut rows: Vec<Row>) -> Vec<Row> {
         let mut is_computed = vec![false; self.table.columns.len()];
-        if let Some(Source { layout: Layout::Cells(cells), .. }) = &self.source {
+        if let Some(Source { layout: Layout::Cells(cells), .. }) = &self.source
+            && self.computed_insert.is_none()
+        {
             cells.iter().for_each(|(_, column)| is_computed[column.index()] = true);
         }
         let given = |row: &Row| -> Vec<usize> {

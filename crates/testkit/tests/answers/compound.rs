@@ -166,7 +166,13 @@ fn every_plan_sees_a_transactions_writes_and_counts_as_read() {
         commit(&mut test_chain, 1, &format!("INSERT INTO {rival}"));
         let signed = test_chain.sign(
             &TestChain::key(0),
-            TransactionBody { stamped_at: None, meaning: Default::default(), reads: answer.reads(), statements },
+            TransactionBody {
+                stamped_at: None,
+                meaning: Default::default(),
+                computed_insert: None,
+                reads: answer.reads(),
+                statements,
+            },
         );
         test_chain.commit(std::slice::from_ref(&signed));
         assert_eq!(test_chain.receipt(signed.id()).unwrap().ending == Ending::Committed, commits, "{rival}");

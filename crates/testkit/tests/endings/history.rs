@@ -113,6 +113,7 @@ impl History {
         let read = |height, table| TransactionBody {
             stamped_at: None,
             meaning: Default::default(),
+            computed_insert: None,
             reads: Some(Reads {
                 height: Height(height),
                 ranges: vec![Range { table, condition: Condition::TRUE, last: None }],

@@ -232,6 +232,7 @@ fn a_hot_group_aborts_nothing_and_no_sum_can_be_filled_up() {
         let body = troth_client::TransactionBody {
             stamped_at: None,
             meaning: Default::default(),
+            computed_insert: None,
             reads,
             statements: network.chain.statements(&sql),
         };

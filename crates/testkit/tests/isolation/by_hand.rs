@@ -80,6 +80,7 @@ impl Forger {
         TransactionBody {
             stamped_at: None,
             meaning: Default::default(),
+            computed_insert: None,
             reads,
             statements: self.0.several(0..=2, || self.statement()),
         }

@@ -66,6 +66,7 @@ impl Case {
             TransactionBody {
                 stamped_at: None,
                 meaning: Default::default(),
+                computed_insert: None,
                 reads: Some(reads),
                 statements: Vec::new(),
             },
