@@ -350,9 +350,18 @@ impl Transaction {
 
     /// Commits a transaction's only write. The rows that it replaced are counted afterwards, in the table's history.
     pub fn commit_alone(self, ledger: &mut Ledger, statements: Vec<Statement>) -> Checked<u64> {
-        let (table, inserted) = (replaced(&statements).map(|(table, _)| table), inserted(&statements));
-        let version = self.commit_with(ledger, statements)?;
-        table.map_or(Ok(inserted), |table| count_in_history(ledger, table, ColumnId::UNTIL, version))
+        let Some((table, condition)) = replaced(&statements) else {
+            let inserted = inserted(&statements);
+            return self.commit_with(ledger, statements).map(|_| inserted);
+        };
+        let version = self.commit_with(ledger, statements.clone())?;
+        let mut is_counted = Condition::equal(ColumnId::UNTIL, version.0.into());
+        // The receipt may have brought a cascade into the same table, whose rows the history marks alike.
+        if ledger.catalogue().cascades_of(&statements[0]).contains(&table) {
+            let is_older = Condition::Compare(ColumnId::SINCE, Comparison::Less, version.0.into());
+            is_counted = Condition::And(vec![is_counted, is_older, condition.clone()]);
+        }
+        count_in_history(ledger, table, is_counted)
     }
 
     /// Adds `statements` without counting their rows, and commits.
@@ -534,9 +543,9 @@ fn counting(ledger: &Ledger, table: TableId, versions: Versions, condition: Cond
     Ok(plan)
 }
 
-/// How many rows of a table's history have the `version` of the last commit in a hidden `column`.
-pub fn count_in_history(ledger: &mut Ledger, table: TableId, column: ColumnId, version: Version) -> Checked<u64> {
-    let plan = counting(ledger, table, Versions::All, Condition::equal(column, version.0.into()));
+/// How many versions of a table's rows meet `condition`, which names the version of the last commit.
+pub fn count_in_history(ledger: &mut Ledger, table: TableId, condition: Condition) -> Checked<u64> {
+    let plan = counting(ledger, table, Versions::All, condition);
     only_number(ledger.read_after_commit(plan.map(|plan| PagedQuery::new(plan).cached(Some(false))))?)
 }
 

@@ -8,7 +8,7 @@ use crate::{
 };
 use std::sync::Arc;
 use troth_client::PagedQuery;
-use troth_model::{ColumnId, Statement, Version};
+use troth_model::{ColumnId, Condition, Statement, Version};
 use troth_sql::{Command, WritePlan};
 
 /// PostgreSQL never fails a lone upsert because of another writer, so programs are not ready to try one again.
@@ -40,10 +40,8 @@ impl Session<'_> {
         let version = match version {
             Some(version) if !plan.headings.is_empty() => version,
             Some(version) if plan.has_uncertain_count() => {
-                return Ok((
-                    Rows::of([])?,
-                    count_in_history(&mut self.ledger, plan.table_id, ColumnId::SINCE, version)?,
-                ));
+                let is_written = Condition::equal(ColumnId::SINCE, version.0.into());
+                return Ok((Rows::of([])?, count_in_history(&mut self.ledger, plan.table_id, is_written)?));
             }
             _ => return Ok((Rows::of([])?, count)),
         };
