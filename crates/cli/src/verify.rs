@@ -3,6 +3,7 @@
 //! The proofs show that the rows answer some query as of some height, but the file's author chose both. So every format
 //! prints the query and the date of that height, and the reader can insist on a query and an age.
 
+mod age;
 mod file;
 
 pub use file::Archive;
@@ -11,17 +12,17 @@ use crate::{
     connect, files,
     show::{self, Format, Report, Saved, Sheet, Style},
 };
+use age::Clocks;
 use anyhow::{Context, Result, bail, ensure};
 use file::{Line, Lines, Parameter};
-use futures_util::{StreamExt, stream::FuturesUnordered};
 use std::{
     io::{BufRead, BufReader, Seek, SeekFrom},
     path::PathBuf,
     process::ExitCode,
     time::{Duration, SystemTime},
 };
-use troth_client::{Accepted, LightClient, Limits, PagedQuery, Servers, SignatureCache, Warrant};
-use troth_model::{Catalogue, Datum, EpochProof, Moment, Network, Query, Reply, ServerAddress, Timestamp};
+use troth_client::{Accepted, Limits, PagedQuery, SignatureCache, Warrant};
+use troth_model::{Catalogue, Datum, EpochProof, Moment, Query, Reply, Timestamp};
 use troth_sql::{Command, Dialect, Plan, Splitter};
 use troth_verify::{CertifiedHeader, Fork, ScanResults, Verified};
 
@@ -62,16 +63,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let trust = SignatureCache::new(&files::network(&args.network)?)?;
+    let network = files::network(&args.network)?;
+    let trust = SignatureCache::new(&network)?;
     let mut lines = Lines { input: BufReader::new(files::open(&args.file)?), number: 0 };
+    let clocks = args.max_age.map(|_| Clocks::read(&network)).transpose()?;
     let mut expected = Splitter::new();
     expected.push(args.expect.as_deref().unwrap_or_default());
     expected.finish();
     let mut next_expected = expected.next_statement();
     loop {
-        let report = check(&mut lines, &trust, &args, next_expected.as_deref()).unwrap_or_else(|error| {
-            Report::Refused { reason: format!("{}, line {}: {error:#}", args.file.display(), lines.number) }
-        });
+        let report =
+            check(&mut lines, &trust, clocks.as_ref(), &args, next_expected.as_deref()).unwrap_or_else(|error| {
+                Report::Refused { reason: format!("{}, line {}: {error:#}", args.file.display(), lines.number) }
+            });
         let exit_code = report.exit_code();
         report.print(args.format, Style::default())?;
         next_expected = expected.next_statement();
@@ -82,7 +86,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Checks the next answer as a client would have, except that it may be of any age unless `args` limits that.
-fn check(lines: &mut Lines, trust: &SignatureCache, args: &Args, expected: Option<&str>) -> Result<Report> {
+fn check(
+    lines: &mut Lines,
+    trust: &SignatureCache,
+    clocks: Option<&Clocks>,
+    args: &Args,
+    expected: Option<&str>,
+) -> Result<Report> {
+    clocks.iter().try_for_each(|clocks| clocks.share_epochs(trust))?;
     ensure!(expected.is_some() || args.expect.is_none(), "the file answers more queries than were expected");
     let (sql, parameters, pinned_at, dialect, budget) = match lines.next()? {
         Some(Line::Query { sql, parameters, pinned_at, planner, max_proof_bytes }) => {
@@ -164,9 +175,9 @@ fn check(lines: &mut Lines, trust: &SignatureCache, args: &Args, expected: Optio
     let as_of_time = date(&warrant, lines, trust)?;
     let now = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed()?);
     let age = now.since(as_of_time);
-    let age = match args.max_age {
-        Some(most) => {
-            let age = age.max(age_by_the_network(args, as_of_time, most)?);
+    let age = match args.max_age.zip(clocks) {
+        Some((most, clocks)) => {
+            let age = age.max(clocks.age_of(as_of_time, most)?);
             ensure!(age <= most, "it shows the state of {} ago", show::duration(age));
             age
         }
@@ -204,39 +215,6 @@ fn named_time(command: &Command) -> Option<Timestamp> {
         | Command::Explain(Plan { as_of: Moment::Time(time), .. }) => Some(*time),
         _ => None,
     }
-}
-
-/// The network may run ahead of this machine's clock for good, once its servers' clocks have been fast. By that clock alone,
-/// a saved answer would then look new for as long.
-///
-/// No time reading makes an answer look too new, but a liar's can make it look old. So all servers are asked, and the answer
-/// counts as older than `most` only once f + 1 have said so, or the others have failed.
-fn age_by_the_network(args: &Args, date: Timestamp, most: Duration) -> Result<Duration> {
-    let network = files::network(&args.network)?;
-    let faults = SignatureCache::new(&network)?.trust().committee().faults();
-    let limits = Limits { learns_addresses: false, ..Limits::default() };
-    let alone = |server: &ServerAddress| Servers::new(&Network { servers: vec![server.clone()], ..network.clone() });
-    let servers = network.servers.iter().map(alone).collect::<Result<Vec<_>, _>>()?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
-        let ask = async |server| LightClient::new(server, limits).age_of(date).await;
-        let mut replies = FuturesUnordered::from_iter(servers.iter().map(ask));
-        let (mut ages, mut failure) = (Vec::new(), None);
-        while ages.len() <= faults
-            && let Some(reply) = replies.next().await
-        {
-            match reply {
-                Ok(Some(age)) if age <= most => return Ok(age),
-                Ok(age) => ages.push(age),
-                Err(error) => failure = Some(error),
-            }
-        }
-        if let Some(error) = failure.filter(|_| ages.is_empty()) {
-            return Err(error).context("its age is unknown, since no server told the network's time");
-        }
-        let least = ages.into_iter().flatten().min();
-        least.context("its age is unknown, since most servers have restarted or had their clocks set back after it")
-    })
 }
 
 /// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.
@@ -285,12 +263,15 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &SignatureCache) -> Result<Accepte
 /// Each reply carries the proofs of epochs from the founding on. They must agree with those of `network.json` and of the
 /// file's other replies, and the certificate is checked even if its header is known.
 fn certify(reply: &Reply, signature_cache: &SignatureCache) -> Result<CertifiedHeader> {
-    let proofs = EpochProof::decode_all(reply.epochs)?;
-    if let Some(rival) = signature_cache.trust().rival(&proofs, 0)? {
+    follow(&EpochProof::decode_all(reply.epochs)?, signature_cache)?;
+    Ok(signature_cache.trust().certify(reply.header.clone(), reply.certificate)?)
+}
+
+fn follow(proofs: &[EpochProof], signature_cache: &SignatureCache) -> Result<()> {
+    if let Some(rival) = signature_cache.trust().rival(proofs, 0)? {
         bail!("it rests on another end of epoch {} than the one that is known", rival.header().epoch);
     }
-    signature_cache.follow(&proofs)?;
-    Ok(signature_cache.trust().certify(reply.header.clone(), reply.certificate)?)
+    Ok(signature_cache.follow(proofs)?)
 }
 
 fn catalogue(reply: &Reply, trust: &SignatureCache) -> Result<Catalogue> {
