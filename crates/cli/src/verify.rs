@@ -5,6 +5,7 @@
 
 mod age;
 mod file;
+mod query;
 
 pub use file::Archive;
 
@@ -15,6 +16,7 @@ use crate::{
 use age::Clocks;
 use anyhow::{Context, Result, bail, ensure};
 use file::{Line, Lines, Parameter};
+use query::SavedQuery;
 use std::{
     io::{BufRead, BufReader, Seek, SeekFrom},
     path::PathBuf,
@@ -22,8 +24,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 use troth_client::{Accepted, Limits, PagedQuery, SignatureCache, Warrant};
-use troth_model::{Catalogue, Datum, EpochProof, Moment, Query, Reply, Timestamp};
-use troth_sql::{Command, Dialect, Plan, Splitter};
+use troth_model::{Catalogue, Datum, EpochProof, Query, Reply, Timestamp};
+use troth_sql::{Dialect, Splitter};
 use troth_verify::{CertifiedHeader, Fork, ScanResults, Verified};
 
 const MISREAD_VIEW: &str = "the release that saved it let a view see columns that were added later, so its proofs may answer \
@@ -109,40 +111,13 @@ fn check(
     let catalogue = catalogue(&Reply::decode_saved(&reply)?, trust)?;
     let parameters: Vec<_> =
         parameters.iter().map(Parameter::datum).collect::<Option<_>>().context("a parameter is not of its type")?;
-    // What is checked is the very text that is shown.
     let sql = troth_sql::without_comments(&sql)?;
-    let command = troth_sql::parse_in(dialect, &sql, &parameters, &catalogue)?;
-    if let Some(expected) = expected {
-        let values: Vec<_> = args.parameters.iter().cloned().map(Datum::Text).collect();
-        let expected_in = |dialect| troth_sql::parse_in(dialect, expected, &values, &catalogue).context("in --expect");
-        let is_expected = command == expected_in(dialect)?;
-        ensure!(is_expected, "it answers another query than the one expected, or has other parameters: {sql:.200}");
-        // The file's author chose the dialect, which must not decide what moment the reader has asked for.
-        if let Some(time) = named_time(&command) {
-            ensure!(
-                named_time(&expected_in(Dialect::default())?) == Some(time),
-                "it is in the format of Troth 0.1, and leaves out the writes during the second that --expect names; \
-                 to accept the start of that second, expect AS OF '{}'",
-                troth_model::time::format(time.int() / 1000).replace('Z', ".0001Z")
-            );
-        }
-    }
-    if dialect == Dialect::V1 && named_time(&command).is_some() {
-        show::note(
-            "This answer is in the format of Troth 0.1, whose AS OF leaves out the writes during the second that it names.",
-        );
-    }
-    // Earlier releases read a view as if the network had been founded with the columns of that day.
-    let has_misread_view = dialect < Dialect::V4
-        && troth_sql::parse_in(dialect, &sql, &parameters, &Catalogue::decode(catalogue.bytes())?).as_ref()
-            != Ok(&command);
-    let (Command::Select(plan) | Command::Explain(plan)) = &command else { bail!("the query is not a SELECT") };
+    let query = SavedQuery { dialect, sql: &sql, parameters: &parameters, catalogue: &catalogue };
+    let values: Vec<_> = args.parameters.iter().cloned().map(Datum::Text).collect();
+    let command = query.command(expected.map(|text| (text, &values[..])))?;
     let budget_max = u64::from(args.max_proof) << 20;
     let replay_under = |bytes: u64, lines: &mut Lines| {
-        let reading = match command {
-            Command::Explain(_) => PagedQuery::explaining(plan.clone(), &catalogue),
-            _ => PagedQuery::new(plan.clone()),
-        };
+        let reading = PagedQuery::of_query(command.clone(), &catalogue)?;
         let mut reading = pinned_at.into_iter().fold(reading, PagedQuery::pinned_at);
         reading.limit_proof(bytes.min(budget_max));
         let answer = replay(reading, reply.clone(), lines, trust, args.format)?;
@@ -165,7 +140,7 @@ fn check(
         }
     }
     let (sheet, warrant) = match replayed {
-        Err(error) if has_misread_view => return Err(error.context(MISREAD_VIEW)),
+        Err(error) if query.has_misread_view()? => return Err(error.context(MISREAD_VIEW)),
         Err(error) if budget > Some(budget_max) => {
             return Err(error.context("it was saved under a greater --max-proof"));
         }
@@ -206,15 +181,6 @@ fn replay(
         reply = if reading.is_complete() { Vec::new() } else { lines.next_reply()? };
     }
     Ok((sheet, reading.finish()))
-}
-
-/// The time that the query's `AS OF` names.
-fn named_time(command: &Command) -> Option<Timestamp> {
-    match command {
-        Command::Select(Plan { as_of: Moment::Time(time), .. })
-        | Command::Explain(Plan { as_of: Moment::Time(time), .. }) => Some(*time),
-        _ => None,
-    }
 }
 
 /// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.

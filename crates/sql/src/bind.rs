@@ -64,6 +64,16 @@ pub fn command(
     bind(Binder { kinds, zone, dialect, alphabet, ..Binder::new(parameters) }, statement, catalogue)
 }
 
+/// The same in the letters of Unicode, whatever the dialect.
+pub fn command_in_unicode(
+    dialect: Dialect,
+    statement: &Statement,
+    parameters: &[Datum],
+    catalogue: &Catalogue,
+) -> Checked<Command> {
+    bind(Binder { dialect, ..Binder::new(parameters) }, statement, catalogue).map(|(command, _)| command)
+}
+
 pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
     let ((command, prints_interval), parameters) = parameter::describe(declared, |unbound| {
         bind(Binder { unbound: Some(unbound), ..Binder::new(&[]) }, statement, catalogue)

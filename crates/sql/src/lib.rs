@@ -176,6 +176,18 @@ pub fn parse_in(
     parse_and_bind(dialect, text, parameters, &[], Zone::Utc, catalogue).map(|(command, _)| command)
 }
 
+/// Like [`parse_in`], but letters have the case and the classes that they have today.
+pub fn parse_in_unicode(
+    dialect: Dialect,
+    text: &str,
+    parameters: &[Datum],
+    catalogue: &Catalogue,
+) -> Result<Command, SqlError> {
+    let statement = grammar::statement_in(dialect, text).map_err(|mistake| mistake.within(text))?;
+    let command = bind::command_in_unicode(dialect, &statement, parameters, catalogue);
+    command.map_err(|mistake| mistake.in_binding(text, statement.is_query()))
+}
+
 /// Also says whether the statement reads the labels of an enumeration as text.
 fn parse_and_bind(
     dialect: Dialect,
