@@ -16,7 +16,7 @@ use crate::{
 use age::Clocks;
 use anyhow::{Context, Result, bail, ensure};
 use file::{Line, Lines, Parameter};
-use query::SavedQuery;
+use query::{Origin, SavedQuery};
 use std::{
     io::{BufRead, BufReader, Seek, SeekFrom},
     path::PathBuf,
@@ -116,8 +116,8 @@ fn check(
     let values: Vec<_> = args.parameters.iter().cloned().map(Datum::Text).collect();
     let command = query.command(expected.map(|text| (text, &values[..])))?;
     let budget_max = u64::from(args.max_proof) << 20;
-    let replay_under = |bytes: u64, lines: &mut Lines| {
-        let reading = PagedQuery::of_query(command.clone(), &catalogue)?;
+    let replay_under = |(bytes, origin): (u64, Origin), lines: &mut Lines| {
+        let reading = origin.reading(&command, &catalogue)?;
         let mut reading = pinned_at.into_iter().fold(reading, PagedQuery::pinned_at);
         reading.limit_proof(bytes.min(budget_max));
         let answer = replay(reading, reply.clone(), lines, trust, args.format)?;
@@ -126,13 +126,16 @@ fn check(
         Ok(answer)
     };
     let start = lines.input.stream_position().ok().map(|position| (position, lines.number));
-    let mut replayed = replay_under(budget.unwrap_or(LIKELY_BUDGETS[0] << 20), lines);
-    if let Some((position, number)) = start.filter(|_| replayed.is_err() && budget.is_none()) {
+    let budgets = budget.map_or(LIKELY_BUDGETS.map(|mib| mib << 20).into(), |bytes| vec![bytes]);
+    let mut ways =
+        Origin::likely(&command).iter().flat_map(|&origin| budgets.iter().map(move |&bytes| (bytes, origin)));
+    let mut replayed = replay_under(ways.next().expect("there is a first"), lines);
+    if let Some((position, number)) = start.filter(|_| replayed.is_err()) {
         let failed_at = lines.number;
-        let found = LIKELY_BUDGETS[1..].iter().find_map(|mib| {
+        let found = ways.find_map(|way| {
             lines.input.seek(SeekFrom::Start(position)).ok()?;
             lines.number = number;
-            replay_under(mib << 20, lines).ok()
+            replay_under(way, lines).ok()
         });
         match found {
             Some(answer) => replayed = Ok(answer),

@@ -85,6 +85,8 @@ pub struct PagedQuery {
     earlier_writes: Option<Vec<Statement>>,
     /// See [`Self::after_plan`].
     planned: Option<(Height, Vec<TableId>)>,
+    /// See [`Self::pinned_at`].
+    pin: Option<Height>,
     /// The name of the history that its heights are of, once a reply or [`Self::in_history`] has fixed that.
     history: Option<Hash>,
     /// The lowest header that has proven a page. An erasure above it may not show in the rows.
@@ -211,6 +213,7 @@ impl PagedQuery {
             has_fixed_columns: false,
             earlier_writes: None,
             planned: None,
+            pin: None,
             history: None,
             lowest_header: Height(u64::MAX),
             write: None,
@@ -243,6 +246,7 @@ impl PagedQuery {
     pub fn pinned_at(mut self, height: Height) -> Self {
         let shared = Arc::unwrap_or_clone(self.shared);
         self.shared = Attempt { answer: shared.answer.pinned_at(height), ..shared }.into();
+        self.pin = self.pin.or(Some(height));
         self.write.iter_mut().for_each(|write| write.height = write.height.or(Some(height)));
         self
     }

@@ -3,7 +3,8 @@
 use crate::show;
 use anyhow::{Context, Result, bail, ensure};
 use std::mem;
-use troth_model::{Alphabet, Catalogue, Datum, Moment, Timestamp};
+use troth_client::{PagedQuery, TransactionBuilder};
+use troth_model::{Alphabet, Catalogue, Datum, Height, Moment, Timestamp};
 use troth_sql::{Command, Dialect, ErrorKind, Meaning, Plan};
 
 pub struct SavedQuery<'a> {
@@ -84,6 +85,39 @@ impl SavedQuery<'_> {
             );
         }
         Ok(meaning)
+    }
+}
+
+/// How the query was asked, which no file records. It decides the scans of a compound query, and never its rows.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    Alone,
+    /// A query of a transaction does not begin again for a materialized view.
+    Transaction,
+    /// Troth 0.3 pinned a query at the height of its own `AS OF` if it planned it again.
+    PinnedByItself,
+}
+
+impl Origin {
+    pub fn likely(command: &Command) -> &'static [Self] {
+        match command {
+            Command::Select(Plan { compound: Some(_), as_of, .. })
+            | Command::Explain(Plan { compound: Some(_), as_of, .. }) => match as_of {
+                Moment::Now => &[Self::Alone, Self::Transaction],
+                _ => &[Self::Alone, Self::PinnedByItself],
+            },
+            _ => &[Self::Alone],
+        }
+    }
+
+    pub fn reading(self, command: &Command, catalogue: &Catalogue) -> Result<PagedQuery> {
+        let alone = || PagedQuery::of_query(command.clone(), catalogue);
+        Ok(match self {
+            Self::Alone => alone()?,
+            Self::Transaction => TransactionBuilder::default().run(command.clone(), catalogue)?.expect("a query reads"),
+            // A query that names its moment keeps that, whatever the height.
+            Self::PinnedByItself => alone()?.pinned_at(Height(0)),
+        })
     }
 }
 

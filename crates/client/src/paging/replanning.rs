@@ -77,13 +77,9 @@ impl PagedQuery {
 
     /// The same statement under `catalogue`, before its first reply. It is `None` if the present plan stands.
     fn replanned(&self, catalogue: &Catalogue) -> Result<Option<Self>, AnswerError> {
-        let height = match self.shared.answer.next_query().map(|query| query.as_of) {
-            Some(Moment::Height(height)) => Some(height),
-            _ => None,
-        };
         let fresh = match self.write {
             Some(_) => self.replanned_write(catalogue),
-            None => self.replanned_query(height, catalogue),
+            None => self.replanned_query(catalogue),
         };
         let fresh = match fresh {
             Ok(Some(fresh)) if self.has_fixed_columns && !are_alike(self.columns(), fresh.columns(), catalogue) => {
@@ -94,7 +90,7 @@ impl PagedQuery {
         if fresh.is_err() && self.has_committed() { Ok(None) } else { fresh }
     }
 
-    fn replanned_query(&self, height: Option<Height>, catalogue: &Catalogue) -> Result<Option<Self>, AnswerError> {
+    fn replanned_query(&self, catalogue: &Catalogue) -> Result<Option<Self>, AnswerError> {
         let provenance = self.shared.answer.whole_plan().provenance.as_ref();
         let fresh = match provenance.and_then(|provenance| provenance.replanned(catalogue)) {
             None => return Ok(None),
@@ -104,8 +100,8 @@ impl PagedQuery {
             Some(Ok(_)) => unreachable!("the text alone decides which kind of command it is"),
         };
         Ok(Some(match &self.earlier_writes {
-            Some(writes) => fresh.in_transaction(height, writes, catalogue)?,
-            None => height.into_iter().fold(fresh, Self::pinned_at),
+            Some(writes) => fresh.in_transaction(self.pin, writes, catalogue)?,
+            None => self.pin.into_iter().fold(fresh, Self::pinned_at),
         }))
     }
 
