@@ -11,6 +11,7 @@ mod junk;
 mod known_issues;
 mod labels;
 mod materialized_views;
+mod meaning;
 mod members;
 mod notice;
 mod permanent_ids;

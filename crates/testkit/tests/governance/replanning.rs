@@ -11,14 +11,14 @@ const GIFTS: &str = "CREATE TYPE flow AS ENUM ('gift', 'payment');
 
 impl Network {
     /// Runs a statement of an open transaction for a client that knows only the `known` catalogue.
-    fn run_by(&self, known: &Catalogue, session: &mut Session, sql: &str) -> Result<Vec<Vec<Datum>>, Invalid> {
+    pub fn run_by(&self, known: &Catalogue, session: &mut Session, sql: &str) -> Result<Vec<Vec<Datum>>, Invalid> {
         let Action::Read(mut reading) = session.read(sql, &[], known)? else { return Ok(Vec::new()) };
         let rows = self.chain.complete(&mut reading)?;
         session.finish(*reading);
         Ok(rows)
     }
 
-    fn begin_by(&self, known: &Catalogue, sql: &str) -> Session {
+    pub fn begin_by(&self, known: &Catalogue, sql: &str) -> Session {
         let mut session = Session::default();
         for sql in ["BEGIN", sql] {
             self.run_by(known, &mut session, sql).unwrap();
@@ -26,7 +26,7 @@ impl Network {
         session
     }
 
-    fn commit(&mut self, mut session: Session) -> String {
+    pub fn commit(&mut self, mut session: Session) -> String {
         let Ok(Ran::Commit(body)) = self.chain.run(&mut session, "COMMIT") else { panic!("it cannot commit") };
         let transaction = self.chain.sign(&key(1), body);
         let receipt = self.include(transaction);

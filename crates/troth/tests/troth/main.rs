@@ -85,6 +85,7 @@ mod open_files;
 mod operators_files;
 mod origins;
 mod other_network;
+mod outdated_plans;
 mod overload;
 mod parties;
 #[cfg(target_os = "linux")]

@@ -37,3 +37,16 @@ fn a_write_that_is_too_large_goes_in_batches_and_resumes_where_it_stopped() {
         serde_json::json!([[3000]])
     );
 }
+
+#[test]
+fn a_lone_write_does_not_count_the_rows_of_a_cascade_that_the_proxy_had_not_heard_of() {
+    let site = super::site_on("CREATE TABLE tree (id INT PRIMARY KEY, parent INT)");
+    let proxy = Proxy::start(&site, &KEY);
+    proxy.psql("INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2), (4, 1)").ok();
+    crate::governance::pass(&site, "ALTER TABLE tree ADD FOREIGN KEY (parent) REFERENCES tree ON DELETE CASCADE");
+    crate::harness::until("the key is checked", || {
+        site.rows("SELECT count(*) FROM troth_jobs WHERE status = 'pending'") == serde_json::json!([[0]])
+    });
+    assert_eq!(proxy.psql("DELETE FROM tree WHERE id <= 2").ok(), "DELETE 2\n");
+    assert_eq!(proxy.psql("SELECT count(*) FROM tree").ok(), "0\n");
+}
