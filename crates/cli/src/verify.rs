@@ -196,6 +196,7 @@ fn date(answer: &Warrant, lines: &mut Lines, trust: &SignatureCache) -> Result<T
     };
     let reply = Reply::decode_saved(&bytes)?;
     let header = certify(&reply, trust)?;
+    ensure!(header.history() == answer.header.history(), "the proof of its date is of another history");
     let past = troth_verify::past_header(answer.as_of, &header, &catalogue(&reply, trust)?, reply.proofs)?;
     Ok(past.into_inner().context("the proof of its date is of an earlier height")?.time)
 }
