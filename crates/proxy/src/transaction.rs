@@ -51,6 +51,8 @@ pub struct Transaction {
     /// Once this is more than a transaction can hold, no more ranges are kept, and it cannot commit a write.
     read_bytes: usize,
     savepoints: Vec<Savepoint>,
+    /// What the counts after a savepoint have read, each with the place of the guard that stands in for that.
+    guarded_reads: Vec<(usize, Reads)>,
 }
 
 /// It holds how many of each there were before it. What was read after it still counts, as the client has seen it.
@@ -289,8 +291,8 @@ impl Transaction {
         let place = self.writes();
         self.run(ledger, Command::Write(statements.into()), is_repeatable)?;
         // A guard neither fixes the height, nor outlives a ROLLBACK TO as the client's knowledge does.
-        let is_read = self.is_repeatable == Some(true) || self.has_savepoint();
-        let count = match self.effects.rows_replaced().filter(|_| !is_read) {
+        let is_read = self.is_repeatable == Some(true);
+        let count = match self.effects.rows_replaced().filter(|_| !is_read && !self.has_savepoint()) {
             Some(count) => count,
             None => {
                 let write = self.take_writes_after(place);
@@ -303,13 +305,17 @@ impl Transaction {
         self.check_size().map(|()| count)
     }
 
-    /// Counts rows by a query, which the transaction reports if it `is_read`.
+    /// Counts rows by a query, which the transaction reports if it `is_read`, or once the guard that comes next is rolled back.
     fn count(&mut self, ledger: &mut Ledger, table: TableId, condition: Condition, is_read: bool) -> Checked<u64> {
         let query = Command::Select(counting(ledger, table, Versions::Live, condition)?);
         let counted = if is_read {
             self.query(ledger, query, false)
         } else {
-            self.look(ledger, query, false).map(|looked| looked.rows).map_err(|(problem, _)| problem)
+            self.look(ledger, query, false).map_err(|(problem, _)| problem).map(|Looked { rows, reads, .. }| {
+                let guarded = reads.filter(|_| self.has_savepoint()).map(|reads| (self.writes(), reads));
+                self.guarded_reads.extend(guarded);
+                rows
+            })
         };
         only_number(counted.map_err(|problem| match problem.code {
             // The transaction's earlier writes cannot be read back: they are too many, or have no versions yet.
@@ -429,6 +435,11 @@ impl Transaction {
             self.savepoints[place];
         if is_out_of_reach {
             return Err(Problem::new("2D000", "a change of the schema has committed what came after that savepoint"));
+        }
+        let kept = self.guarded_reads.partition_point(|(place, _)| *place < statements);
+        for (_, reads) in self.guarded_reads.split_off(kept) {
+            self.intent.reads.iter_mut().for_each(|later| later.height = later.height.min(reads.height));
+            self.note(reads);
         }
         self.intent.statements.truncate(statements);
         self.effects.truncate(effects);
