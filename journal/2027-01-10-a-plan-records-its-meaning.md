@@ -42,7 +42,17 @@ a materialized view can be dropped without its name being spelt, while whatever 
 
 ## Cost
 
-COST
+The transaction reads `SELECT budget FROM funds WHERE id = 7` and inserts one row. Each time is the least of 40 runs or more, in the dev profile on a crowded machine.
+
+| | Without the range | With it |
+|---|--:|--:|
+| The signed transaction | 178 bytes | 254 bytes |
+| Executing it, in a block of 200 | 15.9 µs | 17.5 µs |
+
+The query sends and receives the same bytes as before. Planning it takes 8.4 µs with the record, and the check of a reply 25 ns.
+
+`LIKE` is priced by the pattern's length times the row's, and only proposals that were enacted while the transaction was open are read. By that price, a proposal
+of the greatest size, 60 KiB, uses up the work of a transaction with about 400 bytes of patterns, which then aborts as `reads_too_old`.
 
 ## What it does not cover
 

@@ -6,6 +6,7 @@ use crate::{
     governance::pass,
     harness::{Output, Site, payment, saved_replies, until},
     histories::{restart, tell_all, with_a_backup},
+    jobs::run_jobs,
     mirrors::wait_for_blocks,
     watch::Watcher,
 };
@@ -17,7 +18,7 @@ fn site() -> Site {
     let mut site = Site::new();
     site.write(
         "schema.sql",
-        "CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n >= 0), name TEXT);
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL CHECK (n >= 0), name TEXT);
         CREATE TABLE pledges (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), fund INT, due TIMESTAMPTZ);
         CREATE VIEW large AS SELECT id FROM t WHERE n > 10;",
     );
@@ -64,8 +65,9 @@ fn what_began_in_a_lost_history_does_not_go_on_in_the_new_one() {
 #[test]
 fn a_subscription_ends_with_its_view_and_hears_of_a_first_erasure() {
     let site = site();
-    let _of_view = Watcher::start(&site, "view", &[], "SELECT id FROM large");
-    let of_marks = Watcher::start(&site, "marks", &[], "SELECT id, n FROM t WHERE erased_at(name) IS NULL");
+    let network = ["--network", "net/network.json"];
+    let _of_view = Watcher::start(&site, "view", &network, "SELECT id FROM large");
+    let of_marks = Watcher::start(&site, "marks", &network, "SELECT id, n FROM t WHERE erased_at(name) IS NULL");
     pass(&site, "CREATE OR REPLACE VIEW large AS SELECT id FROM t WHERE n > 5");
     until("the subscription has ended", || {
         (site.read("view") + &site.read("view.notes")).contains("change of the schema")
@@ -127,9 +129,7 @@ fn a_saved_answer_verifies_although_a_materialized_view_could_have_served_it() {
     let height =
         site.sql("INSERT INTO t SELECT n, n % 10 FROM generate_series(9, 3000) n").expect("committed")["height"].take();
     pass(&site, "CREATE MATERIALIZED VIEW totals AS SELECT n, count(*), sum(id) FROM t GROUP BY n");
-    until("the view is ready", || {
-        site.rows("SELECT count(*) FROM troth_jobs WHERE status = 'pending'") == json!([[0]])
-    });
+    assert_eq!(run_jobs(&site).code, 0);
     site.sql_with(&["--home", "auditor"], "SELECT 1").expect("verified");
     pass(&site, "CREATE TABLE unrelated (id INT PRIMARY KEY)");
     let totals = format!("SELECT n, sum(id) AS total FROM t AS OF HEIGHT {height} GROUP BY n");

@@ -44,9 +44,7 @@ fn a_lone_write_does_not_count_the_rows_of_a_cascade_that_the_proxy_had_not_hear
     let proxy = Proxy::start(&site, &KEY);
     proxy.psql("INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2), (4, 1)").ok();
     crate::governance::pass(&site, "ALTER TABLE tree ADD FOREIGN KEY (parent) REFERENCES tree ON DELETE CASCADE");
-    crate::harness::until("the key is checked", || {
-        site.rows("SELECT count(*) FROM troth_jobs WHERE status = 'pending'") == serde_json::json!([[0]])
-    });
+    assert_eq!(crate::jobs::run_jobs(&site).code, 0);
     assert_eq!(proxy.psql("DELETE FROM tree WHERE id <= 2").ok(), "DELETE 2\n");
     assert_eq!(proxy.psql("SELECT count(*) FROM tree").ok(), "0\n");
 }
