@@ -72,7 +72,11 @@ impl PagedQuery {
         catalogue: &Catalogue,
     ) -> Result<Self, Effects> {
         let mut check = setup.check(statements);
-        let first = match check.next(catalogue, None).expect("a check does not fail before its first reply") {
+        // `expect` would add the debug format of every reason to what a browser downloads.
+        let Ok(first) = check.next(catalogue, None) else {
+            unreachable!("a check does not fail before its first reply")
+        };
+        let first = match first {
             Some(first) => first,
             None if needs_height => WriteCheck::empty_query(catalogue),
             None => return Err(check.into_effects().expect("it has passed")),

@@ -1,6 +1,6 @@
 //! ERASE, and the functions that read its marks.
 
-use troth_model::{Catalogue, ColumnId, Erasure, Rules, Table, Type};
+use troth_model::{Catalogue, ColumnId, Erasure, Rules, Table, Type, sorting};
 
 use super::value::Typed;
 use super::write::of_members;
@@ -20,7 +20,7 @@ impl<'a> Binder<'a> {
             // A proposal may have declared it since, and this kind makes a client fetch the newest catalogue.
             return Err(name.span.mistake(problem, "a proposal can erase any text").of(ErrorKind::UnknownColumn));
         }
-        columns.sort_unstable();
+        sorting::sort(&mut columns);
         columns.dedup();
         self.see(&table.name, table);
         let erasure = Erasure { table: id, columns, condition: self.filter(Some(&written.filter))? };

@@ -237,7 +237,8 @@ impl Binder<'_> {
         }
         let (sides, kind) = self.alike(&[left, right])?;
         let sides = Vec::from_iter(sides.into_iter().map(|(side, _)| side));
-        let sides: Box<[Formula; 2]> = sides.try_into().expect("one formula for each expression");
+        // `expect` would add the debug format of every plan to what a browser downloads.
+        let Ok(sides) = Box::<[Formula; 2]>::try_from(sides) else { unreachable!("one formula for each expression") };
         if let (Formula::Call(..), Formula::Constant(number)) = (&sides[0], &sides[1])
             && let Some(bound) = super::function::as_bound_on_time(&sides[0], comparison, number)
         {
