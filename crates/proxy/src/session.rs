@@ -25,7 +25,7 @@ use super::{
 use pgwire::messages::response::TransactionStatus;
 use std::{collections::HashMap, mem, rc::Rc};
 use troth_model::{Datum, Governance, Statement};
-use troth_sql::{Command, Writes};
+use troth_sql::{Command, WritePlan, Writes};
 
 const PORTALS_MAX: usize = 64;
 const UNSENT: &str = "none yet: nothing is sent until the transaction commits";
@@ -398,10 +398,14 @@ impl<'a> Session<'a> {
     }
 
     /// Commits a transaction's only write, and returns how many rows it wrote.
-    fn write_and_commit(&mut self, Writes { statements, meaning }: Writes) -> Checked<u64> {
+    fn write_and_commit(&mut self, Writes { mut statements, meaning }: Writes) -> Checked<u64> {
         let (catalogue, is_repeatable) = (self.ledger.catalogue(), self.settings.is_repeatable());
         let mut transaction = self.end();
         transaction.note_meaning(&meaning);
+        let generating = transaction.now.and_then(|_| WritePlan::for_generating(&statements, &catalogue));
+        if let Some(stamped) = generating.and_then(|plan| transaction.stamped(&plan)) {
+            statements = vec![stamped.statement];
+        }
         // The history would count the rows of a cascade into the same table too.
         let cascades_home = |write: &Statement| {
             catalogue.cascades_of(write).into_iter().any(|table| Some(table) == write.written_table())

@@ -21,7 +21,7 @@ use troth_model::{
     ColumnId, Comparison, Condition, Expression, Guard, Height, Moment, Range, Reads, SignedTransaction, Statement,
     TableId, Timestamp, Value, Version, Versions, system::receipts, wire,
 };
-use troth_sql::{Command, Effects, Meaning, Plan, Source, WritePlan};
+use troth_sql::{Command, Effects, Generation, Meaning, Plan, Source, WritePlan};
 
 const SAVEPOINTS_MAX: usize = 1000;
 const NAME_BYTES_MAX: usize = 63;
@@ -35,7 +35,7 @@ pub struct Transaction {
     pub has_run: bool,
     /// It is settled by the first query, or a later one could go back in time.
     pub is_repeatable: Option<bool>,
-    /// What `now()` gives while its queries show different heights. It is the date of the first.
+    /// What `now()` gives in all its statements. It is the date of the first state that any of them has seen.
     pub now: Option<Timestamp>,
     intent: TransactionBody,
     /// The date of the state that it read first.
@@ -200,7 +200,7 @@ impl Transaction {
             fixed?;
         }
         let now = self.now.or(self.date).expect("an answer has a date");
-        self.now = Some(now).filter(|_| self.is_repeatable == Some(false));
+        self.now = Some(now);
         Ok(now)
     }
 
@@ -236,7 +236,6 @@ impl Transaction {
         };
         let (seen_count, mut rows_written, mut shows_own_writes) = (seen.len(), None, false);
         let is_write = matches!(command, Command::Write(_) | Command::PlannedWrite(_));
-        let fixes_now = !is_repeatable && matches!(&command, Command::Select(plan) if plan.as_of == Moment::Now);
         // The draft sees only a part of the transaction. See also `write` for what a guard cannot do.
         if is_repeatable || self.has_savepoint() || self.has_read() || self.writes() > WritePlan::GUARDED_ROWS_MAX {
             draft.report_reads();
@@ -252,7 +251,7 @@ impl Transaction {
                     if !self.has_read() {
                         self.date = reading.date();
                     }
-                    self.now = self.now.or(reading.date().filter(|_| fixes_now));
+                    self.now = self.now.or(reading.date());
                     (rows_written, shows_own_writes) = (reading.rows_written(), reading.shows_own_writes());
                     draft.finish(reading)
                 })
@@ -352,6 +351,13 @@ impl Transaction {
 
     pub fn has_written(&self) -> bool {
         self.writes() > 0 || self.has_idle_write
+    }
+
+    /// Its last write with the time that an earlier statement has fixed, if validators would otherwise fill in their own.
+    pub fn stamped(&mut self, write: &WritePlan) -> Option<WritePlan> {
+        let Generation::Done(stamped) = write.generate(None, Some(self.now?), true, None) else { return None };
+        self.intent.stamped_at = self.intent.stamped_at.or(Some(stamped.stamped_at?));
+        Some(*stamped)
     }
 
     /// Commits a transaction's only write. The rows that it replaced are counted afterwards, in the table's history.

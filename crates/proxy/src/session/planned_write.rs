@@ -55,6 +55,11 @@ impl Session<'_> {
     fn commit_for_effect(&mut self, plan: &mut Arc<WritePlan>) -> Checked<(Option<Version>, u64)> {
         let is_repeatable = self.settings.is_repeatable();
         let mut transaction = self.end();
+        if self.ledger.catalogue().rules().has_reserved_values
+            && let Some(stamped) = transaction.stamped(plan)
+        {
+            *plan = stamped.into();
+        }
         let Command::PlannedWrite(reading) = plan.for_effect() else {
             transaction.note_meaning(&plan.meaning.clone().without_names());
             return Ok((Some(transaction.commit_with(&mut self.ledger, vec![plan.statement.clone()])?), 0));

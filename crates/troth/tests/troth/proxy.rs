@@ -10,6 +10,7 @@ mod json;
 mod known_issues;
 mod locales;
 mod migrations;
+mod now;
 mod old_catalogues;
 mod orms;
 mod replica;
