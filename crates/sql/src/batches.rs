@@ -48,7 +48,6 @@ impl Batches {
     /// The write of the next range, given the rows of [`Self::read_of_end`] and the name of the `history` that they are of.
     pub fn write(&mut self, found: &[Vec<Datum>], history: Hash, catalogue: &Catalogue) -> Result<Command, SqlError> {
         let history = Some(*self.meaning.history.get_or_insert(history));
-        let literal = |part: &Datum| format!("'{}'", part.to_string().replace('\'', "''"));
         self.end = found.first().map(|key| format!("({})", Vec::from_iter(key.iter().map(literal)).join(", ")));
         let bound = self.end.as_ref().map_or(String::new(), |end| format!(" AND ({}) <= {end}", self.key));
         let mut write = self.plan(format!("{} WHERE {}{bound}", self.text(self.head), self.remaining()), catalogue)?;
@@ -77,7 +76,11 @@ impl Batches {
 
     /// How to go on from where it has stopped. If the last write `may_have_committed`, that depends on its outcome.
     pub fn advice(&self, may_have_committed: bool) -> String {
-        let advice = format!("to go on, put `{}` before the same write", self.resumption());
+        // Only the caller's own key can have such a letter, and then no range has committed.
+        let advice = match self.resumption() {
+            words if words.contains(is_unprintable) => "to go on, run the same statement again".into(),
+            words => format!("to go on, put `{words}` before the same write"),
+        };
         match &self.end {
             _ if !may_have_committed => advice,
             Some(end) => format!("{advice}, or `{}` if the last transaction has committed", self.prefix(Some(end))),
@@ -118,4 +121,22 @@ impl Batches {
     fn sql(&self) -> &Sql {
         self.sql.as_ref().expect("batches are run only from `Sql::plan`")
     }
+}
+
+/// A part of a key, spelt so that it can be copied from a message. Messages alter what could steer a terminal.
+fn literal(part: &Datum) -> String {
+    let text = part.to_string().replace('\'', "''");
+    if !text.contains(is_unprintable) {
+        return format!("'{text}'");
+    }
+    let escaped = text.chars().map(|letter| match letter {
+        _ if is_unprintable(letter) || letter == '\\' => format!("\\u{:04x}", u32::from(letter)),
+        _ => letter.into(),
+    });
+    format!("E'{}'", String::from_iter(escaped))
+}
+
+/// The control characters, and the block with the marks of direction and the other invisible ones.
+fn is_unprintable(letter: char) -> bool {
+    letter.is_control() || matches!(letter, '\u{2000}'..='\u{200f}' | '\u{2028}'..='\u{202f}' | '\u{205f}'..='\u{206f}')
 }

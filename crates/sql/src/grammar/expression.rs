@@ -232,7 +232,7 @@ pub fn atom(input: &mut Input) -> Parsed<Form> {
         Kind::Escaped => Form::Text(
             token
                 .unescaped()
-                .ok_or_else(|| wrong("understood", r"use only \\, \', \n, \r and \t, or leave out the E"))?,
+                .ok_or_else(|| wrong("understood", r"use only \\, \', \n, \r, \t and \uXXXX, or leave out the E"))?,
         ),
         Kind::Number => {
             let number =

@@ -66,7 +66,8 @@ impl Token<'_> {
         (self.span.start + quote_length, &self.text[quote_length..self.text.len() - quote_length])
     }
 
-    /// The same for [`Kind::Escaped`]. `None` if it gives a character by its number, which is not supported.
+    /// The same for [`Kind::Escaped`]. `None` if it gives a character by its number other than as `\uXXXX`.
+    #[inline(never)]
     pub fn unescaped(&self) -> Option<String> {
         let mut letters = self.text[2..self.text.len() - 1].chars();
         let mut text = String::new();
@@ -77,6 +78,10 @@ impl Token<'_> {
                     'n' => '\n',
                     'r' => '\r',
                     't' => '\t',
+                    'u' => {
+                        let code = (0..4).try_fold(0, |code, _| Some(16 * code + letters.next()?.to_digit(16)?))?;
+                        char::from_u32(code).filter(|&letter| letter != '\0')?
+                    }
                     other => Some(other).filter(|other| !other.is_ascii_alphanumeric())?,
                 },
                 _ => letter,

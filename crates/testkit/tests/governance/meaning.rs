@@ -223,15 +223,21 @@ fn a_key_is_not_granted_a_table_that_has_lost_its_name() {
 
 #[test]
 fn a_batch_does_not_go_on_in_another_table_or_history() {
-    let mut network = with_caps();
+    let network = with_caps();
     let Command::Batches(mut batches) = network.plan("BATCH 1 UPDATE caps SET cap = 0") else { panic!("it is one") };
     let [first, second] = [1, 2].map(|byte| Hash([byte; 32]));
     for history in [first, second] {
         let Ok(Command::Write(writes)) = batches.write(&[], history, network.chain.catalogue()) else { panic!() };
         assert_eq!(writes.meaning.history, Some(first));
     }
-    network.pass(REPLACEMENTS[1].0);
-    assert_eq!(batches.write(&[], first, network.chain.catalogue()).unwrap_err().kind, ErrorKind::Outdated);
+    for change in
+        [REPLACEMENTS[1].0, REPLACEMENTS[2].0, "ALTER TABLE caps RENAME id TO old; ALTER TABLE caps RENAME pence TO id"]
+    {
+        let mut network = with_caps();
+        network.pass(change);
+        assert_eq!(batches.read_of_end(network.chain.catalogue()).unwrap_err().kind, ErrorKind::Outdated, "{change}");
+        assert_eq!(batches.write(&[], first, network.chain.catalogue()).unwrap_err().kind, ErrorKind::Outdated);
+    }
 }
 
 #[test]

@@ -166,3 +166,18 @@ fn verify_does_not_prove_the_age_of_what_retired_keys_have_signed() {
     let refusal: Value = verify(&site, &["--max-age", "600"]).expect("refused");
     assert!(refusal["reason"].to_string().contains("epoch 0"), "{refusal}");
 }
+
+#[test]
+fn the_advice_of_a_batch_can_be_copied_whatever_its_key_holds() {
+    let site = site();
+    pass(&site, "CREATE TABLE named (k TEXT PRIMARY KEY, n INT, is_open BOOLEAN, CHECK (n = 0 OR is_open))");
+    for odd in ["\t", "\\\n''", "\u{202b}"] {
+        let rows = Vec::from_iter((1..=6).map(|n| format!("('Fund{odd}{n}', 0, {})", n != 4))).join(", ");
+        site.sql("DELETE FROM named").expect("committed");
+        site.sql(&format!("INSERT INTO named VALUES {rows}")).expect("committed");
+        let note = site.sql("BATCH 2 UPDATE named SET n = n + 1").stderr;
+        site.sql("UPDATE named SET is_open = true").expect("committed");
+        site.sql(&format!("{} UPDATE named SET n = n + 1", note.split('`').nth(1).unwrap())).expect("committed");
+        assert_eq!(site.rows("SELECT n, count(*) FROM named GROUP BY n"), json!([[1, 6]]), "{note}");
+    }
+}
