@@ -14,6 +14,8 @@ pub type Checked<T> = Result<T, Problem>;
 
 /// These are PostgreSQL's words, by which drivers know to prepare again.
 const COLUMNS_CHANGED: &str = "cached plan must not change result type";
+/// JDBC and postgres.js go by the routine that has raised the error.
+const COLUMNS_CHANGED_ROUTINE: &str = "RevalidateCachedQuery";
 
 #[derive(Clone, Debug)]
 pub struct Problem {
@@ -157,6 +159,7 @@ impl Problem {
         let broken = self.violation.iter().map(|violation| &violation.constraint);
         let fields = fields.chain(broken.flat_map(|rule| [(b't', rule.table.as_str()), (b'n', rule.name.as_str())]));
         let fields = fields.chain(self.detail().map(|detail| (b'D', detail)));
+        let fields = fields.chain(self.is_columns_changed().then_some((b'R', COLUMNS_CHANGED_ROUTINE)));
         let position = self.position.map(|position| (b'P', position.to_string()));
         fields.map(|(name, text)| (name, inert(text).into_owned())).chain(position).collect()
     }
@@ -219,4 +222,11 @@ impl From<io::Error> for Problem {
         let code = if error.kind() == io::ErrorKind::StorageFull { "53400" } else { "58030" };
         Self::new(code, format!("the proxy cannot hold or send the rows: {error}"))
     }
+}
+
+#[test]
+fn a_driver_is_told_to_prepare_again_by_the_routine_of_the_error() {
+    let routine = |problem: Problem| problem.fields("ERROR").into_iter().find(|(name, _)| *name == b'R');
+    assert_eq!(routine(Problem::columns_changed()), Some((b'R', "RevalidateCachedQuery".into())));
+    assert_eq!(routine(Problem::unsupported("this")), None);
 }

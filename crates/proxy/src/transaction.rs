@@ -306,7 +306,13 @@ impl Transaction {
 
     /// Counts rows by a query, which the transaction reports if it `is_read`, or once the guard that comes next is rolled back.
     fn count(&mut self, ledger: &mut Ledger, table: TableId, condition: Condition, is_read: bool) -> Checked<u64> {
-        let query = Command::Select(counting(ledger, table, Versions::Live, condition)?);
+        let plan = counting(ledger, table, Versions::Live, condition)?;
+        if !troth_sql::scans_fit_in_request(plan.sources.iter().map(|source| &source.scan)) {
+            let problem =
+                Problem::new("54000", "this write's condition is too long to count its rows before the commit");
+            return Err(problem.hint("send it as several statements, or by itself outside BEGIN"));
+        }
+        let query = Command::Select(plan);
         let counted = if is_read {
             self.query(ledger, query, false)
         } else {

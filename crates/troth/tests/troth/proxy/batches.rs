@@ -48,3 +48,11 @@ fn a_lone_write_does_not_count_the_rows_of_a_cascade_that_the_proxy_had_not_hear
     assert_eq!(proxy.psql("DELETE FROM tree WHERE id <= 2").ok(), "DELETE 2\n");
     assert_eq!(proxy.psql("SELECT count(*) FROM tree").ok(), "0\n");
 }
+
+#[test]
+fn a_write_that_is_too_long_to_count_does_not_accuse_the_servers() {
+    let site = super::site_on("CREATE TABLE lines (fund INT, line INT, PRIMARY KEY (fund, line))");
+    let pairs = Vec::from_iter((0..900).map(|n| format!("({n}, {})", n % 50))).join(", ");
+    let delete = format!("BEGIN; DELETE FROM lines WHERE (fund, line) IN ({pairs}); COMMIT");
+    Proxy::start(&site, &KEY).psql(&delete).fails_with(&["54000", "several statements"]);
+}
