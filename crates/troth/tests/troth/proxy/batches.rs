@@ -54,5 +54,6 @@ fn a_write_that_is_too_long_to_count_does_not_accuse_the_servers() {
     let site = super::site_on("CREATE TABLE lines (fund INT, line INT, PRIMARY KEY (fund, line))");
     let pairs = Vec::from_iter((0..900).map(|n| format!("({n}, {})", n % 50))).join(", ");
     let delete = format!("BEGIN; DELETE FROM lines WHERE (fund, line) IN ({pairs}); COMMIT");
-    Proxy::start(&site, &KEY).psql(&delete).fails_with(&["54000", "several statements"]);
+    let said = Proxy::start(&site, &KEY).psql(&delete).err;
+    assert!(said.contains("54000") && said.contains("several statements"), "{said}");
 }
