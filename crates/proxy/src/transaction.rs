@@ -21,7 +21,7 @@ use troth_model::{
     ColumnId, Comparison, Condition, Expression, Guard, Height, Moment, Range, Reads, SignedTransaction, Statement,
     TableId, Timestamp, Value, Version, Versions, system::receipts, wire,
 };
-use troth_sql::{Command, Effects, Plan, Source, WritePlan};
+use troth_sql::{Command, Effects, Generation, Meaning, Plan, Source, WritePlan};
 
 const SAVEPOINTS_MAX: usize = 1000;
 const NAME_BYTES_MAX: usize = 63;
@@ -35,7 +35,7 @@ pub struct Transaction {
     pub has_run: bool,
     /// It is settled by the first query, or a later one could go back in time.
     pub is_repeatable: Option<bool>,
-    /// What `now()` gives while its queries show different heights. It is the date of the first.
+    /// What `now()` gives in all its statements. It is the date of the first state that any of them has seen.
     pub now: Option<Timestamp>,
     intent: TransactionBody,
     /// The date of the state that it read first.
@@ -51,6 +51,8 @@ pub struct Transaction {
     /// Once this is more than a transaction can hold, no more ranges are kept, and it cannot commit a write.
     read_bytes: usize,
     savepoints: Vec<Savepoint>,
+    /// What the counts after a savepoint have read, each with the place of the guard that stands in for that.
+    guarded_reads: Vec<(usize, Reads)>,
 }
 
 /// It holds how many of each there were before it. What was read after it still counts, as the client has seen it.
@@ -163,7 +165,8 @@ impl Transaction {
             return Ok(());
         };
         let warrant = std::mem::take(&mut ledger.warrant);
-        let checked = ledger.read(reading.pinned_at(height), |reading| draft.finish(reading));
+        let reading = self.intent.meaning.history.into_iter().fold(reading.pinned_at(height), PagedQuery::in_history);
+        let checked = ledger.read(reading, |reading| draft.finish(reading));
         ledger.warrant = warrant;
         let is_whole = draft.effects().writes() == self.effects.writes();
         match checked {
@@ -197,7 +200,7 @@ impl Transaction {
             fixed?;
         }
         let now = self.now.or(self.date).expect("an answer has a date");
-        self.now = Some(now).filter(|_| self.is_repeatable == Some(false));
+        self.now = Some(now);
         Ok(now)
     }
 
@@ -233,14 +236,13 @@ impl Transaction {
         };
         let (seen_count, mut rows_written, mut shows_own_writes) = (seen.len(), None, false);
         let is_write = matches!(command, Command::Write(_) | Command::PlannedWrite(_));
-        let fixes_now = !is_repeatable && matches!(&command, Command::Select(plan) if plan.as_of == Moment::Now);
         // The draft sees only a part of the transaction. See also `write` for what a guard cannot do.
         if is_repeatable || self.has_savepoint() || self.has_read() || self.writes() > WritePlan::GUARDED_ROWS_MAX {
             draft.report_reads();
         }
         ledger.writer().into_iter().for_each(|writer| draft.set_writer(writer));
         self.now.or(self.date).into_iter().for_each(|now| draft.set_now(now));
-        draft.add_checked(seen, self.intent.planned_at);
+        draft.add_checked(seen, &self.intent.meaning);
         let pin = self.intent.reads.as_ref().filter(|_| is_repeatable).map(|reads| reads.height);
         let rows = match draft.run(command, &ledger.catalogue()) {
             Ok(Some(reading)) => {
@@ -249,7 +251,7 @@ impl Transaction {
                     if !self.has_read() {
                         self.date = reading.date();
                     }
-                    self.now = self.now.or(reading.date().filter(|_| fixes_now));
+                    self.now = self.now.or(reading.date());
                     (rows_written, shows_own_writes) = (reading.rows_written(), reading.shows_own_writes());
                     draft.finish(reading)
                 })
@@ -257,12 +259,14 @@ impl Transaction {
             Ok(None) => Rows::of([]).map_err(Problem::from),
             Err(invalid) => Err(invalid.into()),
         };
+        let rows = rows.inspect_err(|_| self.note_meaning(&draft.meaning_of_failure()));
         let rows = rows.map_err(|problem| (problem, draft.failed_reads().cloned()))?;
         let (effects, height) = (is_write.then(|| draft.effects().clone()), draft.height());
-        let TransactionBody { reads, mut statements, stamped_at, planned_at } =
+        let TransactionBody { reads, mut statements, stamped_at, meaning, computed_insert } =
             draft.close().map_err(|invalid| (invalid.into(), None))?;
         (self.intent.stamped_at, self.now) = (self.intent.stamped_at.or(stamped_at), self.now.or(stamped_at));
-        self.note_plan(planned_at);
+        self.note_meaning(&meaning);
+        self.intent.computed_insert = computed_insert;
         // As in PostgreSQL, a write takes the snapshot too.
         let reads = reads.or(height.filter(|_| is_repeatable).map(|height| Reads { height, ranges: Vec::new() }));
         let writes = statements.split_off(seen_count);
@@ -286,8 +290,8 @@ impl Transaction {
         let place = self.writes();
         self.run(ledger, Command::Write(statements.into()), is_repeatable)?;
         // A guard neither fixes the height, nor outlives a ROLLBACK TO as the client's knowledge does.
-        let is_read = self.is_repeatable == Some(true) || self.has_savepoint();
-        let count = match self.effects.rows_replaced().filter(|_| !is_read) {
+        let is_read = self.is_repeatable == Some(true);
+        let count = match self.effects.rows_replaced().filter(|_| !is_read && !self.has_savepoint()) {
             Some(count) => count,
             None => {
                 let write = self.take_writes_after(place);
@@ -300,19 +304,34 @@ impl Transaction {
         self.check_size().map(|()| count)
     }
 
-    /// Counts rows by a query, which the transaction reports if it `is_read`.
+    /// Counts rows by a query, which the transaction reports if it `is_read`, or once the guard that comes next is rolled back.
     fn count(&mut self, ledger: &mut Ledger, table: TableId, condition: Condition, is_read: bool) -> Checked<u64> {
-        let query = Command::Select(counting(ledger, table, Versions::Live, condition)?);
+        let plan = counting(ledger, table, Versions::Live, condition)?;
+        if !troth_sql::scans_fit_in_request(plan.sources.iter().map(|source| &source.scan)) {
+            let problem =
+                Problem::new("54000", "this write's condition is too long to count its rows before the commit");
+            return Err(problem.hint("send it as several statements, or by itself outside BEGIN"));
+        }
+        let query = Command::Select(plan);
         let counted = if is_read {
             self.query(ledger, query, false)
         } else {
-            self.look(ledger, query, false).map(|looked| looked.rows).map_err(|(problem, _)| problem)
+            self.look(ledger, query, false).map_err(|(problem, _)| problem).map(|Looked { rows, reads, .. }| {
+                let guarded = reads.filter(|_| self.has_savepoint()).map(|reads| (self.writes(), reads));
+                self.guarded_reads.extend(guarded);
+                rows
+            })
         };
         only_number(counted.map_err(|problem| match problem.code {
             // The transaction's earlier writes cannot be read back: they are too many, or have no versions yet.
             "0A000" | "54000" => problem.hint("the rows that this changes cannot be counted, so COMMIT before it"),
             _ => problem,
         })?)
+    }
+
+    /// See [`WritePlan::computed_insert`]. It is that of the last statement.
+    pub fn computed_insert(&self) -> Option<Arc<Statement>> {
+        self.intent.computed_insert.clone()
     }
 
     pub fn writes(&self) -> usize {
@@ -340,11 +359,27 @@ impl Transaction {
         self.writes() > 0 || self.has_idle_write
     }
 
+    /// Its last write with the time that an earlier statement has fixed, if validators would otherwise fill in their own.
+    pub fn stamped(&mut self, write: &WritePlan) -> Option<WritePlan> {
+        let Generation::Done(stamped) = write.generate(None, Some(self.now?), true, None) else { return None };
+        self.intent.stamped_at = self.intent.stamped_at.or(Some(stamped.stamped_at?));
+        Some(*stamped)
+    }
+
     /// Commits a transaction's only write. The rows that it replaced are counted afterwards, in the table's history.
     pub fn commit_alone(self, ledger: &mut Ledger, statements: Vec<Statement>) -> Checked<u64> {
-        let (table, inserted) = (replaced(&statements).map(|(table, _)| table), inserted(&statements));
-        let version = self.commit_with(ledger, statements)?;
-        table.map_or(Ok(inserted), |table| count_in_history(ledger, table, ColumnId::UNTIL, version))
+        let Some((table, condition)) = replaced(&statements) else {
+            let inserted = inserted(&statements);
+            return self.commit_with(ledger, statements).map(|_| inserted);
+        };
+        let version = self.commit_with(ledger, statements.clone())?;
+        let mut is_counted = Condition::equal(ColumnId::UNTIL, version.0.into());
+        // The receipt may have brought a cascade into the same table, whose rows the history marks alike.
+        if ledger.catalogue().cascades_of(&statements[0]).contains(&table) {
+            let is_older = Condition::Compare(ColumnId::SINCE, Comparison::Less, version.0.into());
+            is_counted = Condition::And(vec![is_counted, is_older, condition.clone()]);
+        }
+        count_in_history(ledger, table, is_counted)
     }
 
     /// Adds `statements` without counting their rows, and commits.
@@ -378,9 +413,9 @@ impl Transaction {
         self.savepoints.iter_mut().for_each(|savepoint| savepoint.is_out_of_reach = true);
     }
 
-    /// See [`TransactionBody::note_plan`].
-    pub fn note_plan(&mut self, planned_at: Option<Height>) {
-        planned_at.into_iter().for_each(|height| self.intent.note_plan(height));
+    /// Adds what one of its statements was made under.
+    pub fn note_meaning(&mut self, meaning: &Meaning) {
+        self.intent.meaning.extend(meaning);
     }
 
     pub fn save(&mut self, name: &str, changed_settings: usize, opened_portals: u64) -> Checked<()> {
@@ -412,6 +447,11 @@ impl Transaction {
             self.savepoints[place];
         if is_out_of_reach {
             return Err(Problem::new("2D000", "a change of the schema has committed what came after that savepoint"));
+        }
+        let kept = self.guarded_reads.partition_point(|(place, _)| *place < statements);
+        for (_, reads) in self.guarded_reads.split_off(kept) {
+            self.intent.reads.iter_mut().for_each(|later| later.height = later.height.min(reads.height));
+            self.note(reads);
         }
         self.intent.statements.truncate(statements);
         self.effects.truncate(effects);
@@ -526,9 +566,9 @@ fn counting(ledger: &Ledger, table: TableId, versions: Versions, condition: Cond
     Ok(plan)
 }
 
-/// How many rows of a table's history have the `version` of the last commit in a hidden `column`.
-pub fn count_in_history(ledger: &mut Ledger, table: TableId, column: ColumnId, version: Version) -> Checked<u64> {
-    let plan = counting(ledger, table, Versions::All, Condition::equal(column, version.0.into()));
+/// How many versions of a table's rows meet `condition`, which names the version of the last commit.
+pub fn count_in_history(ledger: &mut Ledger, table: TableId, condition: Condition) -> Checked<u64> {
+    let plan = counting(ledger, table, Versions::All, condition);
     only_number(ledger.read_after_commit(plan.map(|plan| PagedQuery::new(plan).cached(Some(false))))?)
 }
 

@@ -24,13 +24,13 @@ mod interval;
 pub mod keys;
 mod kind;
 mod lookup;
+mod meaning;
 mod operand;
 mod period;
 mod plan;
 mod provenance;
 mod pushdown;
 mod relation;
-mod reused_names;
 mod rewrite;
 mod schema;
 pub mod spell;
@@ -61,6 +61,7 @@ pub use grammar::{
 };
 pub use interval::Interval;
 pub use kind::Kind;
+pub use meaning::Meaning;
 pub use operand::Operand;
 pub use period::period_name;
 pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Sorted, Source, Window};
@@ -173,6 +174,18 @@ pub fn parse_in(
     catalogue: &Catalogue,
 ) -> Result<Command, SqlError> {
     parse_and_bind(dialect, text, parameters, &[], Zone::Utc, catalogue).map(|(command, _)| command)
+}
+
+/// Like [`parse_in`], but letters have the case and the classes that they have today.
+pub fn parse_in_unicode(
+    dialect: Dialect,
+    text: &str,
+    parameters: &[Datum],
+    catalogue: &Catalogue,
+) -> Result<Command, SqlError> {
+    let statement = grammar::statement_in(dialect, text).map_err(|mistake| mistake.within(text))?;
+    let command = bind::command_in_unicode(dialect, &statement, parameters, catalogue);
+    command.map_err(|mistake| mistake.in_binding(text, statement.is_query()))
 }
 
 /// Also says whether the statement reads the labels of an enumeration as text.

@@ -26,7 +26,9 @@ use troth_model::{
 };
 
 use crate::writer::Writer;
-use crate::{Command, ErrorKind, Formula, Heading, Kind, Operand, Plan, Provenance, SqlError, ValueError, Writes};
+use crate::{
+    Command, ErrorKind, Formula, Heading, Kind, Meaning, Operand, Plan, Provenance, SqlError, ValueError, Writes,
+};
 
 pub(crate) use conflict::{Assignment, DoUpdate, Holders, OnConflict};
 pub use generating::Generation;
@@ -47,6 +49,8 @@ pub struct WritePlan {
     pub(crate) source: Option<Source>,
     /// Whether the rows of its INSERT have come from tables.
     pub(crate) has_read_tables: bool,
+    /// Its INSERT with the rows that its query has given, once it has. They decide the order of the rows that it returns.
+    pub computed_insert: Option<Arc<Statement>>,
     /// Empty without `RETURNING`.
     pub headings: Vec<Heading>,
     /// One for each heading.
@@ -54,8 +58,9 @@ pub struct WritePlan {
     /// See [`Plan::labels_as_text`].
     pub labels_as_text: Vec<Type>,
     pub(crate) provenance: Option<Provenance>,
-    /// See [`Writes::planned_at`].
-    pub planned_at: Option<Height>,
+    pub meaning: Meaning,
+    /// Whether it must fail rather than be planned again with other objects for its names.
+    pub(crate) has_fixed_names: bool,
     /// The time that the client has filled in, if it has.
     pub stamped_at: Option<Timestamp>,
     /// See [`Self::for_effect`].
@@ -88,11 +93,13 @@ impl WritePlan {
             on_conflict: None,
             source: None,
             has_read_tables: false,
+            computed_insert: None,
             headings: Vec::new(),
             outputs: Vec::new(),
             labels_as_text: Vec::new(),
             provenance: None,
-            planned_at: None,
+            meaning: Meaning::EMPTY,
+            has_fixed_names: false,
             stamped_at: None,
             is_for_effect: false,
             is_in_transaction: false,
@@ -103,22 +110,34 @@ impl WritePlan {
     /// The same write under `catalogue`. It is `None` if this one is for that catalogue already, or has no [`Provenance`].
     pub fn replanned(&self, catalogue: &Catalogue) -> Option<Result<Arc<Self>, SqlError>> {
         let provenance = self.provenance.as_ref()?;
-        Some(provenance.replanned(catalogue)?.map(|command| match command {
+        let command = provenance.replanned(catalogue)?;
+        let names = if self.has_fixed_names { self.meaning.check_under(catalogue) } else { Ok(()) };
+        let fresh = names.and(command).map(|command| match command {
             // Under newer rules validators can compute what the client had to. It still reads, since its caller counts the rows.
             Command::PlannedWrite(plan) if self.is_for_effect => {
                 let plan = plan.with_fallible_outputs();
-                Self { is_for_effect: self.is_plain() || !plan.is_plain(), ..plan }.into()
+                Self { is_for_effect: self.is_plain() || !plan.is_plain(), ..plan }
             }
-            Command::PlannedWrite(plan) => plan,
-            Command::Write(Writes { mut statements, planned_at }) => {
+            Command::PlannedWrite(plan) => Arc::unwrap_or_clone(plan),
+            Command::Write(Writes { mut statements, meaning }) => {
                 let statement = statements.pop().expect("a write of rows is one statement");
                 let id = statement.written_table().expect("it writes rows");
                 let table = catalogue.table(id).expect("it was bound to that table");
                 let plan = Self::new(id, table, catalogue.rules(), statement);
-                Self { provenance: Some(provenance.under(catalogue)), planned_at, ..plan }.into()
+                Self { provenance: Some(provenance.under(catalogue)), meaning, ..plan }
             }
             _ => unreachable!("the text alone decides whether it is a write"),
-        }))
+        });
+        let (has_fixed_names, computed_insert) = (self.has_fixed_names, self.computed_insert.clone());
+        Some(fresh.map(|fresh| Self { has_fixed_names, computed_insert, ..fresh }.into()))
+    }
+
+    /// Becomes the write that a copy of it has been worked out to, under `catalogue`.
+    pub fn follow(self: &mut Arc<Self>, catalogue: &Catalogue, computed_insert: Option<Arc<Statement>>) {
+        Arc::make_mut(self).computed_insert = computed_insert;
+        if let Some(Ok(fresh)) = self.replanned(catalogue) {
+            *self = fresh;
+        }
     }
 
     /// It stays a function so that crates/wasm/deferred.txt covers it.
@@ -257,7 +276,7 @@ impl WritePlan {
     pub fn for_effect(&self) -> Command {
         let plan = self.with_fallible_outputs();
         if plan.is_plain() {
-            return Command::Write(Writes { statements: vec![plan.statement], planned_at: plan.planned_at });
+            return Command::Write(Writes { statements: vec![plan.statement], meaning: plan.meaning.without_names() });
         }
         Command::PlannedWrite(plan.into())
     }
@@ -318,7 +337,9 @@ impl WritePlan {
             cells.push(Cell::Int(time.int()));
         }
         for (column, expression) in set {
-            new[column.index()] = Value::Null;
+            // A new value has no marks.
+            let companions = self.table.erasable(*column).into_iter().flat_map(|erasable| erasable.cells());
+            companions.chain([*column]).for_each(|cell| new[cell.index()] = Value::Null);
             if self.foreseen_block.is_some() || !expression.mentions(ColumnId::NOW) {
                 let value = expression.evaluate(&cells)?.cell()?.to_value();
                 new[column.index()] = admitted(Some(value), &self.table.columns[column.index()])?;

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use troth_model::{ColumnId, Condition, Datum, Height, Moment, Statement, Value, Version, Versions, sorting};
+use troth_model::{
+    Catalogue, ColumnId, Condition, Datum, Height, Moment, Statement, Value, Version, Versions, sorting,
+};
 
 use super::{Layout, OnConflict, Row, Source, WritePlan, as_rows, with_hidden};
-use crate::{Plan, ValueError};
+use crate::{Plan, SqlError, ValueError};
 
 impl WritePlan {
     /// The query whose rows [`Self::returned_by_commit`] takes. The write must have been the only one to its table in the
@@ -23,6 +25,14 @@ impl WritePlan {
         self.reading(marked(mark), Versions::All)
     }
 
+    /// Fails if its names meant other objects when the write committed as `version`. It was planned by `catalogue`.
+    pub fn check_names_at(&self, version: Version, catalogue: &Catalogue) -> Result<(), SqlError> {
+        // A change of the schema takes effect at the end of its block.
+        let before = Height(version.height().0 - 1);
+        let returned = Plan { outputs: self.outputs.clone(), ..self.reading(Condition::TRUE, Versions::Live) };
+        self.meaning.check_at(before, &returned, catalogue)
+    }
+
     pub fn returned_by_commit(&self, found: Vec<Vec<Datum>>) -> Result<Vec<Vec<Datum>>, ValueError> {
         if self.returns_joined_values() {
             return self.resolve_rows(found, 0, false).map(|resolved| resolved.returned);
@@ -30,7 +40,9 @@ impl WritePlan {
         let mut rows = as_rows(found);
         // The statement saw each while it was live.
         rows.iter_mut().for_each(|row| row[ColumnId::UNTIL.index()] = Value::Null);
-        if let Some(Source { layout: Layout::Rows(_), .. }) = self.source {
+        if let Some(insert) = self.computed_insert.as_ref().filter(|it| it.written_table() == Some(self.table_id)) {
+            rows = self.in_order_of(&Vec::from_iter(insert.rows().iter().map(|values| with_hidden(values))), rows);
+        } else if let Some(Source { layout: Layout::Rows(_), .. }) = self.source {
             // The rows of the query are gone, but new ids follow their order.
             let identity = self.table.columns.iter().position(|column| column.is_identity()).unwrap_or(0);
             sorting::sort_by(&mut rows, |a, b| a[identity].cmp(&b[identity]));
@@ -67,7 +79,9 @@ impl WritePlan {
     /// or else by the key on which it conflicted. Among rows that are alike, ids rise.
     fn in_order_of(&self, proposed: &[Row], mut rows: Vec<Row>) -> Vec<Row> {
         let mut is_computed = vec![false; self.table.columns.len()];
-        if let Some(Source { layout: Layout::Cells(cells), .. }) = &self.source {
+        if let Some(Source { layout: Layout::Cells(cells), .. }) = &self.source
+            && self.computed_insert.is_none()
+        {
             cells.iter().for_each(|(_, column)| is_computed[column.index()] = true);
         }
         let given = |row: &Row| -> Vec<usize> {

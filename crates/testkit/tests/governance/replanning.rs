@@ -11,14 +11,14 @@ const GIFTS: &str = "CREATE TYPE flow AS ENUM ('gift', 'payment');
 
 impl Network {
     /// Runs a statement of an open transaction for a client that knows only the `known` catalogue.
-    fn run_by(&self, known: &Catalogue, session: &mut Session, sql: &str) -> Result<Vec<Vec<Datum>>, Invalid> {
+    pub fn run_by(&self, known: &Catalogue, session: &mut Session, sql: &str) -> Result<Vec<Vec<Datum>>, Invalid> {
         let Action::Read(mut reading) = session.read(sql, &[], known)? else { return Ok(Vec::new()) };
         let rows = self.chain.complete(&mut reading)?;
         session.finish(*reading);
         Ok(rows)
     }
 
-    fn begin_by(&self, known: &Catalogue, sql: &str) -> Session {
+    pub fn begin_by(&self, known: &Catalogue, sql: &str) -> Session {
         let mut session = Session::default();
         for sql in ["BEGIN", sql] {
             self.run_by(known, &mut session, sql).unwrap();
@@ -26,7 +26,7 @@ impl Network {
         session
     }
 
-    fn commit(&mut self, mut session: Session) -> String {
+    pub fn commit(&mut self, mut session: Session) -> String {
         let Ok(Ran::Commit(body)) = self.chain.run(&mut session, "COMMIT") else { panic!("it cannot commit") };
         let transaction = self.chain.sign(&key(1), body);
         let receipt = self.include(transaction);
@@ -91,6 +91,24 @@ fn an_upsert_that_is_planned_again_keeps_its_ids_and_its_transactions_writes() {
         assert_eq!(network.run_by(&old, &mut session, &sql).unwrap(), [[Datum::Integer(2)]], "{sql}");
     }
     assert_eq!(network.commit(session), COMMITTED);
+}
+
+#[test]
+fn a_transaction_writes_its_own_row_again_after_the_table_has_gained_a_column() {
+    for write in [
+        "UPDATE gifts SET donor = 'cy' WHERE id = 2",
+        "UPDATE gifts SET donor = upper(donor) RETURNING *",
+        "DELETE FROM gifts WHERE id = 2 RETURNING *",
+        "INSERT INTO gifts VALUES (2, 'cy') ON CONFLICT (id) DO UPDATE SET donor = 'di' RETURNING *",
+    ] {
+        let mut network = with_a_gift();
+        let mut session = network.begin_by(network.chain.catalogue(), "INSERT INTO gifts VALUES (2, 'ben')");
+        network.pass("ALTER TABLE gifts ADD extra INT");
+        for sql in [write, "SELECT * FROM gifts ORDER BY extra"] {
+            network.run_by(network.chain.catalogue(), &mut session, sql).unwrap();
+        }
+        assert_eq!(network.commit(session), COMMITTED, "{write}");
+    }
 }
 
 #[test]
