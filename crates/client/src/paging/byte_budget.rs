@@ -387,7 +387,7 @@ impl ByteBudget {
         self.bytes += bytes;
         self.waited += took;
         // A server that merely lost to a hedged request within its turn has not failed.
-        for failure in failures.iter().filter(|failure| failure.fault != Fault::Silent || took >= TURN) {
+        for failure in failures.iter().filter(|failure| !matches!(failure.fault, Fault::Silent) || took >= TURN) {
             self.fail(failure.server, &failure.fault, bytes, took);
         }
     }
@@ -429,12 +429,12 @@ impl ByteBudget {
 
     fn fail(&mut self, server: usize, fault: &Fault, lost_bytes: u64, took: Duration) {
         // A page that was cut off took little of that time, and liars' quick pages may be what made it so large.
-        let is_charged = self.has_met_slow_link() && *fault != Fault::TooSlow;
+        let is_charged = self.has_met_slow_link() && !matches!(fault, Fault::TooSlow);
         let lost_millis = if is_charged { took.as_millis() as u64 } else { 0 };
         let share = self.of(server);
         share.is_disqualified |= fault.disqualifies();
         share.has_failed |= !fault.is_blameless();
-        share.is_cut_off |= *fault == Fault::TooSlow;
+        share.is_cut_off |= matches!(fault, Fault::TooSlow);
         share.lost_bytes += lost_bytes;
         share.lost_millis += lost_millis;
         // A page clears a server's strikes, so a liar could otherwise break off a large reply between any two small ones.
@@ -443,11 +443,11 @@ impl ByteBudget {
             || share.lost_millis > LOST_TIME_FREE.as_millis() as u64 + share.sent_millis / 2;
         let strikes = if is_wasteful { STRIKES } else { 1 };
         // The page that wins may be a liar's tiny one, which shows nothing about the link.
-        if *fault == Fault::TooSlow {
+        if matches!(fault, Fault::TooSlow) {
             self.link_halvings.get_or_insert(0);
         }
         // An honest page can be this large, so its server keeps the lead, and is given more room next time.
-        if *fault == Fault::OverShare {
+        if matches!(fault, Fault::OverShare) {
             self.largest_page = LARGEST_REPLY;
         }
         self.strike(server, strikes);
