@@ -203,8 +203,11 @@ impl<D: Platform> LightClientOn<D> {
         let time = budget.deadline.saturating_sub(budget.began);
         let is_brief = wait <= time / 4;
         let mut calls = Vec::new();
-        let call_places = |places: &[usize], calls: &mut Vec<_>| {
+        // The wait counts from when the last address was called.
+        let mut began = self.now().steady;
+        let mut call_places = |places: &[usize], calls: &mut Vec<_>| {
             for &place in places {
+                began = self.now().steady;
                 for url in self.client().urls_of(place) {
                     let call = Call::new(place, target.clone(), Vec::new());
                     let call = Call { url: url.map(String::from), bytes_max: Reply::EPOCHS_BYTES_MAX, ..call };
@@ -230,7 +233,6 @@ impl<D: Platform> LightClientOn<D> {
         }
         let places = self.client().selector.servers();
         call_places(&Vec::from_iter((0..places).filter(|place| !scouts.contains(place))), &mut calls);
-        let began = self.now().steady;
         // The addresses that may have proofs, each with the hash that it has named.
         let mut leads = Vec::new();
         let mut is_answered = false;
