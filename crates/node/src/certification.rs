@@ -29,8 +29,6 @@ use tally::Tally;
 const RESEND_EVERY: Duration = Duration::from_millis(500);
 /// Further states are dropped, the oldest first. To pause instead could hold back the very signature that a quorum lacks.
 const UNCERTIFIED_STATES_MAX: usize = 64;
-/// A replay that has gone this far, towards a newer certificate, lets go of the state from which validators were served.
-const BLOCKS_PAST_SERVED_MAX: u64 = 256;
 /// By this long after a start, the peers in reach have connected and repeated their newest certificates.
 const PEERS_WAIT: Duration = Duration::from_secs(2);
 
@@ -255,19 +253,19 @@ impl Certifier {
             let (header, state) = (0..=place).filter_map(|_| self.retire_oldest()).last().expect("it was just found");
             let (_, certificate) = self.tally.certificate(header.height).expect("it was just found");
             self.service.states.offer_anchor(self.anchor.take());
-            if self.service.states.newest().is_ok() || self.is_caught_up(&header, started, runtime) {
+            if self.service.states.has_answered() || self.is_caught_up(&header, started, runtime) {
                 self.service.publish(header, certificate, state);
             } else {
                 self.service.states.publish_to_validators(header, certificate, state);
             }
         }
-        if let (Some((executed, _)), Some(newest)) = (self.newest_signature, newest_certified) {
-            let replayed = executed.height.min(newest.height);
-            self.service.states.withdraw_from_validators(Height(replayed.0.saturating_sub(BLOCKS_PAST_SERVED_MAX)));
-        }
         // A replay would otherwise pin many large states, for whose heights no certificate is ever likely to come.
         let is_overtaken = |(id, _): &(HeaderId, _)| newest_certified.is_some_and(|newest| id.height < newest.height);
-        while self.waiting.len() > UNCERTIFIED_STATES_MAX || self.waiting.len() > 1 && is_overtaken(&self.waiting[0]) {
+        while self.waiting.len() > 1 && is_overtaken(&self.waiting[0]) {
+            let (header, state) = self.retire_oldest().expect("it has two");
+            self.service.states.note_replayed(&header, &state);
+        }
+        while self.waiting.len() > UNCERTIFIED_STATES_MAX {
             self.retire_oldest();
         }
     }

@@ -116,7 +116,7 @@ impl Executor {
                         self.apply(block.inner(), !log.is_empty(), &runtime).await?;
                     }
                     self.saving.then_acknowledge(acknowledgement, &runtime).await;
-                    self.is_after_snapshot &= self.is_far_behind() || self.service.states.newest().is_err();
+                    self.is_after_snapshot &= self.is_far_behind() || !self.service.states.has_answered();
                     let earned = self.earned(self.replica.header().time.since(last_time));
                     self.stuck = self.is_far_behind().then(|| (waited.saturating_sub(earned), runtime.current()));
                     self.check_not_stuck(&runtime).await?;
@@ -296,7 +296,7 @@ impl Executor {
     /// Such a server starts its wait afresh with each block.
     fn may_be_stuck(&self) -> bool {
         self.is_far_behind()
-            || self.final_height > self.replica.header().height && self.service.states.newest().is_err()
+            || self.final_height > self.replica.header().height && !self.service.states.has_answered()
     }
 
     /// The log holds the newest final block that it has reported, so it can lack only those below.

@@ -14,7 +14,7 @@ use crate::{
     Refusal, States,
     mempool::{Added, Mempool, backlog_notes::BacklogNotes},
     signatures::{self, WellSigned},
-    states::LAG_MAX,
+    states::{LAG_MAX, Newest},
 };
 use receipt_waiters::ReceiptWaiters;
 
@@ -58,7 +58,7 @@ impl Intake {
 
     /// Whether the server has caught up, so that it can screen transactions.
     pub(crate) fn is_open(&self) -> bool {
-        self.states.newest().is_ok()
+        self.states.has_answered()
     }
 
     pub fn network(&self) -> Hash {
@@ -161,12 +161,9 @@ impl Intake {
         if self.mempool.holds(transaction) {
             return Ok(None);
         }
-        let (height, newest) = (self.mempool.executed(), self.states.newest()?);
         // The certified state may be far older. A stranger could then replay transactions, and get this server suspended.
-        let executed = self.states.executed();
-        let (header, state) =
-            executed.as_deref().map_or((&newest.header, &newest.state), |(header, state)| (header, state));
-        let admitted = state.may_hold(&self.standings, transaction, header.time);
+        let (height, (time, state)) = (self.mempool.executed(), self.states.latest()?);
+        let admitted = state.may_hold(&self.standings, transaction, time);
         match admitted.map_err(|failure| self.states.fail(failure))? {
             Ok(signer) if self.mempool.has_room(signer, transaction) => {
                 Ok(Some(Screened { signer, height, rules: state.rules() }))
@@ -202,17 +199,16 @@ impl Intake {
     pub fn settled(&self, id: TransactionId) -> impl Future<Output = Result<(), Refusal>> {
         let receipt_waiters = self.receipt_waiters.wait_for(id);
         async move {
-            self.states.reached(Height(0)).await;
-            if self.is_settled(id)? {
+            let newest = self.states.reached(Height(0)).await;
+            if self.is_settled(id, newest)? {
                 self.receipt_waiters.forget(id);
             }
             receipt_waiters.await
         }
     }
 
-    /// Whether the newest state proves how a transaction ended, or that it never will be included.
-    pub(crate) fn is_settled(&self, id: TransactionId) -> Result<bool, Refusal> {
-        let newest = self.states.newest()?;
+    /// Whether `newest` proves how a transaction ended, or that it never will be included.
+    fn is_settled(&self, id: TransactionId, newest: Arc<Newest>) -> Result<bool, Refusal> {
         Ok(newest.header.time > id.expiry
             || newest.state.has_receipt(id).map_err(|failure| self.states.fail(failure))?)
     }
@@ -224,9 +220,10 @@ impl Intake {
 
     /// The next state to be published has the receipts of `transactions`.
     pub fn note_included(&self, transactions: Vec<TransactionId>) {
-        // Nobody waits on a server that is still catching up.
-        if self.states.newest().is_ok() {
-            self.receipt_waiters.note_included(transactions.into_iter());
+        match self.states.newest() {
+            Ok(_) => self.receipt_waiters.note_included(transactions.into_iter()),
+            // Whoever begins to wait later looks at the next state by itself.
+            Err(_) => self.receipt_waiters.note_included_if_awaited(transactions.into_iter()),
         }
     }
 

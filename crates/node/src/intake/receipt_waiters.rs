@@ -1,7 +1,7 @@
 //! Who waits for which transaction, so that a block wakes only those whose fate it settles.
 
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 use tokio::sync::watch;
 use troth_model::{Timestamp, TransactionId};
 
@@ -49,11 +49,16 @@ impl ReceiptWaiters {
         self.0.lock().included.extend(ids);
     }
 
+    pub fn note_included_if_awaited(&self, ids: impl Iterator<Item = TransactionId>) {
+        let Waits { awaited, included } = &mut *self.0.lock();
+        included.extend(ids.filter(|id| awaited.contains_key(id)));
+    }
+
     /// Answers now come from a state that is dated `time`, and has all that was included.
     pub fn wake(&self, time: Timestamp) {
         let mut waits = self.0.lock();
         let Waits { awaited, included } = &mut *waits;
-        let mut settled: Vec<_> = included.drain(..).filter_map(|id| awaited.remove(&id)).collect();
+        let mut settled: Vec<_> = mem::take(included).into_iter().filter_map(|id| awaited.remove(&id)).collect();
         while let Some(expired) = awaited.first_entry().filter(|first| first.key().expiry < time) {
             settled.push(expired.remove());
         }
@@ -97,6 +102,18 @@ mod tests {
         assert_eq!(woken(), [true, true, false, false]);
         receipt_waiters.wake(Timestamp(21));
         assert_eq!(woken(), [true, true, true, false]);
+    }
+
+    #[test]
+    fn a_replay_keeps_only_the_awaited_ids_and_no_room_for_more() {
+        let id = |expiry| TransactionId::new(Hash::default(), Timestamp(expiry), Hash::default());
+        let receipt_waiters = ReceiptWaiters::default();
+        let wait = receipt_waiters.wait_for(id(7));
+        receipt_waiters.note_included_if_awaited((1..1000).map(id));
+        assert_eq!(receipt_waiters.0.lock().included, [id(7)]);
+        receipt_waiters.wake(Timestamp(0));
+        assert!(matches!(wait.now_or_never(), Some(Ok(()))));
+        assert_eq!(receipt_waiters.0.lock().included.capacity(), 0);
     }
 
     #[test]

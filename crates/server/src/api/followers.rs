@@ -168,7 +168,9 @@ fn begin_reading(
     if body.len() > size_of::<Hash>() {
         return Err(Refusal::TooLarge(size_of::<Hash>()));
     }
-    api.service.states.newest()?;
+    if !api.service.states.has_answered() {
+        return Err(Refusal::CatchingUp);
+    }
     let leaf = wire::decode(body, size_of::<Hash>(), "root of a batch")?;
     Ok(api.service.readings.stamp(leaf, has_flag(flags, "strict")))
 }

@@ -194,10 +194,13 @@ impl Follower {
             Some(certificate) if self.key.is_none() => {
                 last_known::offer(&self.service, last.header().clone(), certificate, last.state().clone());
             }
-            _ => self.service.states.withdraw_from_validators(last.header().height),
+            _ => {
+                self.service.states.withdraw_from_validators(last.header().height);
+                self.service.states.note_replayed(last.header(), last.state());
+            }
         }
         ahead.take_if(|ahead| ahead.header().height <= last.header().height);
-        if newest.header().height > last.header().height && self.service.states.newest().is_ok() {
+        if newest.header().height > last.header().height && self.service.states.has_answered() {
             ahead.get_or_insert_with(|| newest.clone());
         }
     }
