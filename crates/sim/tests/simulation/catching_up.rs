@@ -7,22 +7,24 @@ use troth_model::{Height, Timestamp};
 use troth_node::Refusal;
 use troth_sim::{Simulation, Speed};
 
-/// Server 3 misses four minutes of writes, and replays at about four times the chain's pace. Returns the state from which it last
-/// answered, once it has executed 300 of those blocks.
+/// Server 3 misses 270 empty blocks, and then a minute of writes that will take it half as long. Returns the state from which it
+/// last answered, once it has executed the empty ones.
 async fn replay_far(simulation: &mut Simulation) -> State {
     commit(simulation, 3, 1).await;
     simulation.cut_off(3).await;
     simulation.wait(SECOND).await;
     let states = simulation.service(3).states;
     let old = states.newest().unwrap().state.clone();
-    for write in simulation.rows(1, 10).take(240) {
+    let last_empty = Height(old.height().0 + 270);
+    simulation.service(0).states.reached(last_empty).await;
+    for write in simulation.rows(1, 10).take(60) {
         simulation.service(0).intake.offer(write).unwrap();
         simulation.wait(SECOND).await;
     }
-    let row_time = Duration::from_millis(15);
+    let row_time = Duration::from_millis(35);
     simulation.set_speed(3, Speed { row_time, spell_factor: 1.0, spell_phase: Duration::ZERO });
     simulation.reconnect(3).await;
-    while states.executed().unwrap().0.height.0 < old.height().0 + 300 {
+    while states.executed().unwrap().0.height < last_empty {
         simulation.wait(SECOND / 10).await;
     }
     old
@@ -83,7 +85,8 @@ fn it_serves_validators_again_if_the_chain_stops_during_its_replay() {
         replay_far(simulation).await;
         simulation.crash(&[1, 2], 0.0).await;
         simulation.wait(2 * SECOND).await;
-        let (last, states) = (simulation.service(0).states.newest().unwrap().header.clone(), simulation.service(3).states);
+        let (last, states) =
+            (simulation.service(0).states.newest().unwrap().header.clone(), simulation.service(3).states);
         assert!(states.newest().is_err());
         states.reached(last.height).await;
         assert!(states.check_last_known().is_ok() && states.anchor_for_validator().is_ok());
