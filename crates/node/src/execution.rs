@@ -9,7 +9,7 @@ mod replica;
 
 pub use checkpointer::{Savable, Saving, checkpointer};
 pub use headroom::{anonymous_bytes, give_back_all, give_back_at_once, make_headroom, open_database};
-pub use priority::Priority;
+pub use priority::{Lag, Priority};
 pub use replica::{Outcome, Replica};
 
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
@@ -152,12 +152,13 @@ impl Executor {
         self.clock_check.note_final_block(block.head().time, runtime);
 
         let began = runtime.current();
-        let lag = self.service.status.certified_time().since(block.head().time);
+        let lag = Lag::of(block.head().time, &self.service.status);
         let execute = || self.replica.execute(block);
         let Outcome { executed, included } = if self.priority.should_hurry(lag) {
             Priority::hurry(execute)?
         } else {
-            self.priority.run(block, is_next_waiting, execute)?
+            // The next block may not wait yet although it is long final, since a replay fetches it from a peer.
+            self.priority.run(block, is_next_waiting || !lag.time.is_zero(), execute)?
         };
         let work = executed.total_work();
         let delay = runtime.execution_delay(work);
@@ -295,8 +296,7 @@ impl Executor {
     /// Peers that have taken snapshots lack even recent blocks. If the chain waits for this server, it never gets far behind.
     /// Such a server starts its wait afresh with each block.
     fn may_be_stuck(&self) -> bool {
-        self.is_far_behind()
-            || self.final_height > self.replica.header().height && !self.service.states.has_answered()
+        self.is_far_behind() || self.final_height > self.replica.header().height && !self.service.states.has_answered()
     }
 
     /// The log holds the newest final block that it has reported, so it can lack only those below.

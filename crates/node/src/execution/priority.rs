@@ -10,9 +10,10 @@ use std::{
     sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
 };
-use troth_model::{Governance, SignedTransaction, Statement};
+use troth_model::{Governance, SignedTransaction, Statement, Timestamp};
 
 use crate::{
+    Status,
     block::{Block, encoded_len},
     scheduling,
     states::LAG_MAX,
@@ -25,15 +26,14 @@ const LARGE_BLOCK_BYTES: usize = 64 << 10;
 /// The usual time between blocks. If all servers take longer, no block waits, because ordering slows down with them.
 const SLOW_BLOCK: Duration = Duration::from_millis(250);
 /// Where servers share busy cores, blocks are seconds apart. If one that lacked a single block took precedence, the others
-/// would make the next one later still.
+/// would make the next one later still. That does not hold if they wait for its signature.
 const URGENT_LAG: Duration = Duration::from_secs(10);
 
-/// Two threads finish a block of up to this size, which is twice the peak's, well within the time between blocks. More would
-/// save it about 15 ms, and take a tenth more CPU for each row. See `journal/2027-01-08-two-threads-for-a-usual-block.md`.
+/// A block of over this size, which is twice the peak's, always gets all threads. See `journal/2027-01-08-two-threads-for-a-usual-block.md`.
 const NARROW_BLOCK_BYTES_MAX: usize = 512 << 10;
-/// One thread takes less CPU than two, and is used for as long as it takes no longer than this for a block. It takes longer
-/// when it waits for the disk or for a core. See `journal/2027-01-08-warmer-memory-for-a-row.md`.
-const ONE_THREAD_TIME_MAX: Duration = Duration::from_millis(120);
+/// Each further thread costs CPU, so a block gets the fewest of one, two and all that will take no longer than this. They take
+/// longer when they wait for the disk or for a core. See `journal/2027-01-08-warmer-memory-for-a-row.md`.
+const BLOCK_TIME_MAX: Duration = Duration::from_millis(120);
 /// A longer transaction is not decoded to see whether it is a step of a job.
 const STEP_BYTES_MAX: usize = 136;
 
@@ -59,6 +59,50 @@ fn pool(name: &'static str, threads: usize, set_priority: fn(i32)) -> ThreadPool
         .expect("the system has a few threads to spare")
 }
 
+/// How late a block is executed.
+#[derive(Clone, Copy)]
+pub struct Lag {
+    /// How much older it is than the newest block that an honest validator is known to have executed.
+    pub time: Duration,
+    /// Whether its header has no certificate yet, so that every answer and receipt waits for the slower validators.
+    pub holds_up_quorum: bool,
+}
+
+impl Lag {
+    /// For a validator's block of this `date`. Certificates alone show no lag once the quorum needs this very server.
+    pub(super) fn of(date: Timestamp, status: &Status) -> Self {
+        let certified = status.certified_time();
+        Self { time: certified.max(status.leading_time()).since(date), holds_up_quorum: certified < date }
+    }
+}
+
+/// The background threads that a block gets.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Width {
+    One,
+    Two,
+    All,
+}
+
+impl Width {
+    fn pool(self) -> &'static ThreadPool {
+        match self {
+            Self::One => &SINGLE_BACKGROUND,
+            Self::Two => &NARROW_BACKGROUND,
+            Self::All => &WIDE_BACKGROUND,
+        }
+    }
+
+    /// How many times as fast as one thread they are. The statements run on one thread anyway.
+    fn speedup(self) -> f64 {
+        match self {
+            Self::One => 1.0,
+            Self::Two => 1.5,
+            Self::All => 2.0,
+        }
+    }
+}
+
 /// Chooses the priority of each block.
 #[derive(Default)]
 pub struct Priority {
@@ -74,9 +118,9 @@ impl Priority {
         MAY_HURRY.get_or_init(|| ());
     }
 
-    /// Whether to hurry a block that is `lag` older than the newest certified one. Once begun, that lasts until the server is level.
-    pub fn should_hurry(&mut self, lag: Duration) -> bool {
-        self.is_urgent = lag > if self.is_urgent { LAG_MAX } else { URGENT_LAG };
+    /// Whether to hurry a block. Once begun, that lasts until the server is level.
+    pub fn should_hurry(&mut self, lag: Lag) -> bool {
+        self.is_urgent = lag.time > if self.is_urgent || lag.holds_up_quorum { LAG_MAX } else { URGENT_LAG };
         self.is_urgent
     }
 
@@ -87,39 +131,34 @@ impl Priority {
     }
 
     /// Calls `execute`, at a low priority if `block` is large and execution is keeping up.
-    pub fn run<T: Send>(&mut self, block: &Block, is_next_waiting: bool, execute: impl FnOnce() -> T + Send) -> T {
+    pub fn run<T: Send>(&mut self, block: &Block, is_late: bool, execute: impl FnOnce() -> T + Send) -> T {
         let bytes: usize = block.transactions().iter().map(weight_in_bytes).sum();
         if bytes < LARGE_BLOCK_BYTES {
             return execute();
         }
-        let background = (!is_next_waiting && !self.was_slow).then(|| self.background_for(bytes));
+        let background = (!is_late && !self.was_slow).then(|| self.width_for(bytes));
         let began = Instant::now();
         let done = match background {
-            Some(background) => background.install(execute),
+            Some(width) => width.pool().install(execute),
             None => execute(),
         };
-        let threads = background.map_or_else(rayon::current_num_threads, ThreadPool::current_num_threads);
-        self.note_time(bytes, threads, began.elapsed());
+        self.note_time(bytes, background.unwrap_or(Width::All), began.elapsed());
         done
     }
 
-    fn background_for(&self, bytes: usize) -> &'static ThreadPool {
+    fn width_for(&self, bytes: usize) -> Width {
+        let on_one_thread = self.time_per_byte.map(|time| time * bytes as u32);
+        let is_enough = |width: Width| on_one_thread.map(|time| time.div_f64(width.speedup()) <= BLOCK_TIME_MAX);
         match bytes {
-            ..=NARROW_BLOCK_BYTES_MAX if self.is_one_thread_enough(bytes) => &SINGLE_BACKGROUND,
-            ..=NARROW_BLOCK_BYTES_MAX => &NARROW_BACKGROUND,
-            _ => &WIDE_BACKGROUND,
+            ..=NARROW_BLOCK_BYTES_MAX if is_enough(Width::One) == Some(true) => Width::One,
+            ..=NARROW_BLOCK_BYTES_MAX if is_enough(Width::Two) != Some(false) => Width::Two,
+            _ => Width::All,
         }
     }
 
-    fn is_one_thread_enough(&self, bytes: usize) -> bool {
-        self.time_per_byte.is_some_and(|time| time * bytes as u32 <= ONE_THREAD_TIME_MAX)
-    }
-
-    fn note_time(&mut self, bytes: usize, threads: usize, took: Duration) {
+    fn note_time(&mut self, bytes: usize, width: Width, took: Duration) {
         self.was_slow = took > SLOW_BLOCK;
-        // The statements run on one thread anyway.
-        let on_one_thread = if threads == 1 { took } else { took * 3 / 2 };
-        self.time_per_byte = Some(on_one_thread / bytes as u32);
+        self.time_per_byte = Some(took.mul_f64(width.speedup()) / bytes as u32);
     }
 }
 
@@ -131,22 +170,43 @@ fn weight_in_bytes(transaction: &SignedTransaction) -> usize {
 }
 
 #[test]
-fn one_thread_is_enough_only_if_the_last_block_shows_that_it_will_be_quick() {
+fn a_block_gets_the_fewest_threads_that_the_last_block_shows_to_be_quick() {
+    use Width::{All, One, Two};
     const BYTES: usize = 250_000;
     let mut priority = Priority::default();
-    assert!(!priority.is_one_thread_enough(BYTES));
-    for (threads, took_ms, is_enough) in [(2, 60, true), (1, 130, false), (2, 100, false), (1, 100, true)] {
-        priority.note_time(BYTES, threads, Duration::from_millis(took_ms));
-        assert_eq!(priority.is_one_thread_enough(BYTES), is_enough, "{threads} threads took {took_ms} ms");
+    assert_eq!(priority.width_for(BYTES), Two);
+    for (last, took_ms, next) in [
+        (Two, 60, One),
+        (One, 130, Two),
+        (Two, 100, Two),
+        (Two, 130, All),
+        (All, 100, All),
+        (All, 80, Two),
+        (One, 100, One),
+    ] {
+        priority.note_time(BYTES, last, Duration::from_millis(took_ms));
+        assert_eq!(priority.width_for(BYTES), next, "{last:?} took {took_ms} ms");
     }
-    assert!(!priority.is_one_thread_enough(2 * BYTES));
+    assert_eq!(priority.width_for(3 * BYTES / 2), Two);
 }
 
 #[test]
 fn a_server_hurries_only_once_it_is_far_behind_and_then_until_it_is_level() {
     let mut priority = Priority::default();
-    let hurries = [3, 30, 3, 0, 3].map(|seconds| priority.should_hurry(Duration::from_secs(seconds)));
+    let lag = |seconds| Lag { time: Duration::from_secs(seconds), holds_up_quorum: false };
+    let hurries = [3, 30, 3, 0, 3].map(|seconds| priority.should_hurry(lag(seconds)));
     assert_eq!(hurries, [false, true, true, false, false]);
+}
+
+#[test]
+fn a_server_that_the_quorum_waits_for_hurries_at_once_but_not_on_the_word_of_a_liar() {
+    let (status, mut priority, date) = (Status::default(), Priority::default(), Timestamp(60_000));
+    status.note_missing_links(4, &[]);
+    status.raise_certified_time(Timestamp(59_750));
+    status.note_signed(1, Timestamp(63_000));
+    assert!(!priority.should_hurry(Lag::of(date, &status)));
+    status.note_signed(2, Timestamp(63_000));
+    assert!(priority.should_hurry(Lag::of(date, &status)));
 }
 
 #[test]

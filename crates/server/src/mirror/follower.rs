@@ -17,7 +17,7 @@ use troth_node::{
     Error as NodeError, Limits, Service, Timing,
     block::{Block, Boundary},
     consensus::UNSAVED_BLOCKS_MAX,
-    execution::{Priority, Replica, make_headroom},
+    execution::{Lag, Priority, Replica, make_headroom},
     feed::Run,
     history::FinalBlock,
     settings::millis,
@@ -113,7 +113,8 @@ impl Follower {
                     return Err(fork);
                 }
                 let mut execute = || last.execute(block).map(|outcome| outcome.included);
-                let is_behind = priority.should_hurry(newest.header().time.since(block.head().time));
+                let lag = Lag { time: newest.header().time.since(block.head().time), holds_up_quorum: false };
+                let is_behind = priority.should_hurry(lag);
                 let included = if is_behind { Priority::hurry(execute)? } else { execute()? };
                 self.compare(last.header(), last_header.as_ref())?;
                 self.note_executed(last.header());
