@@ -1,8 +1,9 @@
 //! Holds the memory that the process really uses to its limit, and says so when it cannot.
 //!
 //! The allocator keeps freed memory for reuse, and wastes some on tails. So before each save a server on Linux measures
-//! what it really uses. Twice any *excess* comes off the share of the interiors and tails, a little at each save. While
-//! the excess is large, the allocator also gives freed memory back at once, which slows the server down.
+//! what it really uses. If that is too much, execution's threads give back what they keep, and twice any *excess* comes off the
+//! share of the interiors and tails, a little at each save. Only an excess that reaches the reserve has the allocator give freed
+//! memory back at once, since that slows the server down. See `journal/2027-01-10-a-shortage-that-fed-itself.md`.
 
 use mimalloc::sys::{mi_option_allow_thp, mi_option_purge_delay};
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use std::{
 use troth_database::{Database, State};
 use troth_trie::{Store, StoreError, Usage};
 
+use super::priority::on_each_thread;
 use crate::{
     Limits,
     metrics::{EXCESS_MEMORY_BYTES, INTERIOR_BYTES, LENT_BYTES, TAIL_BYTES, UNSCRUBBED_ERASURES},
@@ -24,8 +26,9 @@ use crate::{
 const EVICTED_PARTS: u64 = 64;
 /// What an eviction frees is scattered, and little of it goes back to the system. Waiting for that would evict every tail.
 const EVICTED_BYTES_PER_EXCESS_BYTE: u64 = 2;
-/// Half of the least room between [`Limits::process_bytes`] and the reserve.
-const TOLERATED_EXCESS_BYTES: u64 = 80_000_000;
+/// The least room between [`Limits::process_bytes`] and the reserve.
+const ROOM_BYTES: u64 = 160_000_000;
+const TOLERATED_EXCESS_BYTES: u64 = ROOM_BYTES / 2;
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const MB: u64 = 1_000_000;
 
@@ -42,7 +45,7 @@ pub fn open_database(store: Arc<dyn Store>, limits: &Limits) -> Result<(Database
         give_back_all();
         let excess_bytes = excess_bytes(&repaid);
         hurry_allocator(excess_bytes);
-        let owed_bytes = excess_bytes.saturating_sub(2 * TOLERATED_EXCESS_BYTES);
+        let owed_bytes = excess_bytes.saturating_sub(ROOM_BYTES);
         tracing::info!(owed_mb = owed_bytes / MB, "a heavy block has recalled the memory that was lent to the tails");
         EVICTED_BYTES_PER_EXCESS_BYTE * owed_bytes
     });
@@ -54,6 +57,12 @@ pub fn make_headroom(database: &Database, limits: &Limits) {
     UNSCRUBBED_ERASURES.set(database.unscrubbed_erasures() as i64);
     let usage = database.usage();
     let limits = &Limits { lent_bytes: database.lent_bytes(), ..*limits };
+    if excess_bytes(limits) > 0 {
+        // Only its own thread can free a page, and a pool falls idle with its pages when blocks move to another. What those
+        // threads free counts from the next save on.
+        on_each_thread(|| mimalloc::collect(true));
+        give_back_all();
+    }
     let excess_bytes = excess_bytes(limits);
     if limits.process_bytes.is_some() {
         hurry_allocator(excess_bytes);
@@ -87,15 +96,20 @@ pub fn give_back_all() {
     mimalloc::option_set(mi_option_allow_thp, usual);
 }
 
-/// Giving memory back at once takes a busy server a tenth more CPU, so it lasts only as long as the excess does.
 fn hurry_allocator(excess_bytes: u64) {
     let mut usual = USUAL_PURGE_DELAY.lock();
-    if excess_bytes > TOLERATED_EXCESS_BYTES {
+    if should_hurry_allocator(excess_bytes, usual.is_some()) {
         usual.get_or_insert_with(|| mimalloc::option_get(mi_option_purge_delay));
         give_back_at_once();
-    } else if let Some(delay) = usual.take_if(|_| excess_bytes == 0) {
+    } else if let Some(delay) = usual.take() {
         mimalloc::option_set(mi_option_purge_delay, delay);
     }
+}
+
+/// Giving memory back at once takes a busy server a tenth more CPU, and saves little. A server that is short of processor time
+/// has a small excess for that very reason, so the cure would keep it short.
+fn should_hurry_allocator(excess_bytes: u64, is_hurried: bool) -> bool {
+    excess_bytes > if is_hurried { TOLERATED_EXCESS_BYTES } else { ROOM_BYTES }
 }
 
 fn report(usage: Usage, excess_bytes: u64, limits: &Limits) {
@@ -129,6 +143,16 @@ pub fn anonymous_bytes() -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"))?;
     kibibytes.trim().parse::<u64>().ok().map(|kibibytes| kibibytes << 10)
+}
+
+#[test]
+fn the_allocator_is_hurried_only_from_an_excess_that_reaches_the_reserve_until_that_is_tolerable() {
+    let mut is_hurried = false;
+    let hurried = [100, 170, 100, 50, 100].map(|excess| {
+        is_hurried = should_hurry_allocator(excess * MB, is_hurried);
+        is_hurried
+    });
+    assert_eq!(hurried, [false, true, true, false, false]);
 }
 
 #[test]

@@ -59,6 +59,13 @@ fn pool(name: &'static str, threads: usize, set_priority: fn(i32)) -> ThreadPool
         .expect("the system has a few threads to spare")
 }
 
+/// Has each thread of the pools that have been used call `task` once it is free. It does not wait for that.
+pub(super) fn on_each_thread(task: fn()) {
+    let pools = [&SINGLE_BACKGROUND, &NARROW_BACKGROUND, &WIDE_BACKGROUND, &URGENT];
+    pools.into_iter().filter_map(LazyLock::get).for_each(|pool| pool.spawn_broadcast(move |_| task()));
+    rayon::spawn_broadcast(move |_| task());
+}
+
 /// How late a block is executed.
 #[derive(Clone, Copy)]
 pub struct Lag {
@@ -207,6 +214,14 @@ fn a_server_that_the_quorum_waits_for_hurries_at_once_but_not_on_the_word_of_a_l
     assert!(!priority.should_hurry(Lag::of(date, &status)));
     status.note_signed(2, Timestamp(63_000));
     assert!(priority.should_hurry(Lag::of(date, &status)));
+}
+
+#[test]
+fn a_task_reaches_the_threads_of_a_pool_that_has_fallen_idle() {
+    thread_local!(static HAS_RUN: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    NARROW_BACKGROUND.install(|| ());
+    on_each_thread(|| HAS_RUN.set(true));
+    assert!(NARROW_BACKGROUND.broadcast(|_| HAS_RUN.get()).into_iter().all(|has_run| has_run));
 }
 
 #[test]
