@@ -44,6 +44,7 @@ fn a_long_replay_lets_go_of_the_last_certified_state_even_while_a_reader_waits()
             }
         };
         assert!(matches!(states.newest(), Err(Refusal::CatchingUp)) && states.check_last_known().is_err());
+        assert_eq!(states.last_published().unwrap().0.height, old.height(), "its status still has a height");
         let tip = simulation.service(0).states.newest().unwrap().header.height;
         assert!(states.reached(Height(0)).await.header.height > old.height());
         states.reached(tip).await;
