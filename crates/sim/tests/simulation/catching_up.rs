@@ -93,3 +93,30 @@ fn it_serves_validators_again_if_the_chain_stops_during_its_replay() {
         assert!(states.check_last_known().is_ok() && states.anchor_for_validator().is_ok());
     });
 }
+
+/// Its newest header is the network's newest, so it has no lag.
+#[test]
+fn a_slow_server_knows_while_the_quorum_waits_for_it_and_no_other_thinks_so() {
+    Simulation::run(305, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.set_speed(3, Speed { row_time: SECOND / 5, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        for write in simulation.rows(1, 10).take(8) {
+            simulation.service(0).intake.offer(write).unwrap();
+            simulation.wait(SECOND / 2).await;
+        }
+        let awaited =
+            |simulation: &Simulation| [0, 2, 3].map(|n| simulation.service(n).states.delay_of_quorum().is_some());
+        assert!(simulation.service(3).states.is_behind() && awaited(simulation) == [false; 3]);
+        simulation.kill(1).await;
+        let mut phases = Vec::new();
+        for step in 0..600 {
+            if step < 100 && step % 10 == 0 {
+                simulation.service(0).intake.offer(simulation.rows(2, 10).nth(step).unwrap()).unwrap();
+            }
+            phases.push(awaited(simulation));
+            simulation.wait(SECOND / 10).await;
+        }
+        assert!(phases.contains(&[false, false, true]) && phases.iter().all(|phase| phase[..2] == [false; 2]));
+        assert_eq!(phases.last(), Some(&[false; 3]));
+    });
+}
