@@ -196,7 +196,7 @@ impl Forwarder {
         request: &EncodedRequest,
         transaction: Option<&[u8]>,
     ) -> Option<(Vec<u8>, Option<Cut>)> {
-        let own = service.states.newest().ok()?.state.catalogue().hash();
+        let own = service.states.latest().ok()?.1.catalogue().hash();
         let call = || Ok(call_for(peer, request.decode()?, own, transaction));
         // A write's call is held until there is a receipt, so its time says nothing of the peer.
         let query = transaction.is_none().then(|| UnderWay::new(&self.history, peer));
@@ -209,10 +209,9 @@ impl Forwarder {
         }
         let mut reply = None;
         if let Ok(body) = body {
-            let (peers, request, own) = (self.peers.load_full(), request.clone(), service.states.newest().ok()?);
-            let check = move || {
-                Ok(checked(peers.signature_cache(), own.state.catalogue(), &request.decode()?, earliest, &body))
-            };
+            let (peers, request, own) = (self.peers.load_full(), request.clone(), service.states.latest().ok()?.1);
+            let check =
+                move || Ok(checked(peers.signature_cache(), own.catalogue(), &request.decode()?, earliest, &body));
             let checked: Result<_, Refusal> = if large_turn.is_some() {
                 worker_pools.run_costly(caller, check).await
             } else {

@@ -73,11 +73,11 @@ fn verdict(check: Result<(), &str>) -> Verdict {
 }
 
 pub(super) fn readiness(Service { states, status, .. }: &Service) -> Result<(), &'static str> {
-    let newest = states.newest().map_err(|_| "it has not caught up since it started")?;
+    let (_, published) = *states.last_published().ok_or("it has not caught up since it started")?;
     let faults = [
         (status.clock_error_ms().is_some(), "its clock is wrong"),
-        (states.is_behind(), "it is over a second behind the chain"),
-        (newest.published.elapsed() > STALL_MAX, "it has had no new header for over five seconds"),
+        (states.is_behind() || states.newest().is_err(), "it is over a second behind the chain"),
+        (published.elapsed() > STALL_MAX, "it has had no new header for over five seconds"),
         (status.is_outdated(), "its upstreams do not show that its newest header is recent"),
         (status.is_sitting_out(), "it does not vote yet"),
         (status.cannot_stamp(), "it does not sign the time yet"),
