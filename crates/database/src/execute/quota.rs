@@ -26,7 +26,7 @@ use troth_trie::StoreError;
 /// a key was revoked, what is ordered in vain is not held against the leader. After that it is the leader's junk.
 pub const GRACE_BLOCKS: u64 = 128;
 /// A row takes a server's memory by its weight, which is 1 for each so many bytes or part of them.
-pub(super) const BYTES_PER_WEIGHT: usize = 128;
+const BYTES_PER_WEIGHT: usize = troth_model::QUOTA_BYTES_PER_WEIGHT;
 /// Whether a transaction only revokes keys is asked before its signature is checked, so it must be cheap to decode.
 const EXEMPT_BYTES_MAX: usize = 4 << 10;
 
