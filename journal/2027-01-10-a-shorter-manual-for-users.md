@@ -28,7 +28,7 @@ The known issues list these bugs. This is what had been measured for them, on th
 
 | Limit | What to do | Tests |
 |---|---|---|
-| Full links recover slowly, because each unanswered query tries every server. [In our runs](2027-01-10-the-figures-of-earlier-builds.md#faults-on-narrow-links) queries and writes went on failing for a minute or more after a load that the links could not carry. [The rota](../docs/overload.md#a-full-link) that ends this needs native clients whose clocks agree to about a second, so a crowd of browsers may keep the links full for as long as it lasts. | [Leave spare capacity](../docs/deploying.md#planning-for-overload), and reduce the load to end a collapse. | `a_query_that_no_server_answers_takes_no_more_packets` |
+| Full links recover slowly, because each unanswered query tries every server. [In our runs](2027-01-10-the-figures-of-earlier-builds.md#faults-on-narrow-links) queries and writes went on failing for a minute or more after a load that the links could not carry. The rota that ends this needs native clients whose clocks agree to about a second, so a crowd of browsers may keep the links full for as long as it lasts. | [Leave spare capacity](../docs/deploying.md#planning-for-overload), and reduce the load to end a collapse. | `a_query_that_no_server_answers_takes_no_more_packets` |
 | A client asks the last of twelve servers after about 17 s, if the others are silent or refuse its connections. In a model at 60% of capacity, waits take longer than the target of 10 s to become normal after an overload or an outage of all servers, because a refused query goes on calling until its timeout. | Raise `--timeout`, or ask again. | `the_crowd_that_an_outage_leaves`, `an_overload_is_no_worse_for_hedging`, `with_a_time_reading_in_each_query_the_recovery`, `unfinished_replies_do_not_add_up` |
 | A new client cannot tell a late reply from a silent server. If all replies take over 300 ms and no server refuses, its first query makes three calls, which can fill a narrow link. The native client avoids that by timing its handshakes, but a browser cannot. Three slow servers cost 1.26 calls for each query, and a query that no server answers makes 14 to 16. | Raise `Limits::patience` on a slow link. | `replies_that_take_a_second`, `hedges_are_earned_by_answers`, `three_slow_servers_cost_as_few_calls` |
 | A validator can fall behind if it cannot execute `limits.work_per_s`, or a surge of writes beyond that. Its clients are still answered, but if a crash makes it part of the quorum, writes wait until it has caught up. | Lower the setting on all validators to what the slowest one executes, and size them all for surges. | `a_crash_does_not_stop_writes_beside_a_machine_below` |

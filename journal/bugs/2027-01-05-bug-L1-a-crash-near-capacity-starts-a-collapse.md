@@ -23,7 +23,7 @@ Calls rose from 1 to between 9 and 12 for each query, and the chain stopped. An 
 The extra packets are acknowledgements. Probably the reading's 440 bytes take a reply past two segments, which TCP sends apart once a round trip takes some milliseconds. Readings also add the traffic between validators named above.
 No reply there is over 4 KB, and C9 cuts off only those over 16 KB. The seed matters more than either, since it sets the links' limit: the collapse came before the kill with one of these seeds, and not with the other.
 
-**The fix.** [docs/overload.md](../../docs/overload.md#a-full-link) has the rules. Clients earn their hedges, and spread 14 calls over their timeout. A server measures the queue on its link by its peers' stamps.
+**The fix.** docs/overload.md has the rules. Clients earn their hedges, and spread 14 calls over their timeout. A server measures the queue on its link by its peers' stamps.
 It then takes fewer time readings, and has the kernel drop attempts to connect. No format changed, and nothing changed in what a client accepts.
 
 **The runs.** Twelve real servers were offered 1,000 queries and 100 rows a second by visitors with TLS. Each server's packets waited in one queue of 200 ms. The fixed code was a test build.

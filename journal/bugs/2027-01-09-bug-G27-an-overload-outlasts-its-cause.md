@@ -14,7 +14,7 @@ state: partly fixed
 - *Old queries crowded out new ones.* A refused query makes nine of its 14 calls after 10 s. Once the servers did refuse, they got about 9,000 attempts a second and had room for a twentieth, so most new queries were refused in turn.
 
 **The fix.** A thread accepts twice as many each time that it leaves some behind. And the native client marks a query's hedges, and its calls after the fifth, in the first packet of their connections. While newcomers wait, the server has the kernel ignore most of those.
-[Overload](../../docs/overload.md#retries-come-last) has the rules. No schedule and no format changed, and old clients and servers only lack the priority.
+Overload has the rules. No schedule and no format changed, and old clients and servers only lack the priority.
 
 **The runs.** These are of the tester's script, with release builds. Each is one run. The quiet machine ran five at once, and its cores differed, so the p99 before the fault says best how near the capacity a run was.
 

@@ -179,6 +179,54 @@ fn a_publisher_that_is_late_still_attests_and_the_hint_says_how_late() {
     assert!(reply.headers().contains_key("troth-attestation"));
 }
 
+/// One validator with these settings, and its publisher. Returns the validator's address, and the publisher's process.
+fn validator_and_publisher(site: &mut Site, settings: &[(&str, u64)]) -> (String, u32) {
+    let [server, publisher] = [0, 49].map(|n| format!("127.0.0.1:{}", site.ports.first() + n));
+    let init = ["cluster", "init", "net", "--server", &server, "--publisher", &publisher, "--notice", "300"];
+    assert_eq!(site.run(&init).code, 0);
+    settings.iter().for_each(|&(setting, value)| site.set(0, setting, value));
+    site.serve(0);
+    crate::restores::until_ready(site, 0);
+    let publish = ["cluster", "publish", OWN_FILE, "--key", "net/publisher-0/key", "--listen", &publisher];
+    let pid = site.spawn_aloud_with_id(9, site.troth(&publish));
+    until("the file is dated", || published(site, OWN_FILE).checked.is_some());
+    (server, pid)
+}
+
+#[test]
+fn a_pause_of_the_publisher_leaves_it_few_connections_and_it_attests_again() {
+    let mut site = Site::new();
+    let (server, pid) = validator_and_publisher(&mut site, &[]);
+    let (runtime, client) = (Runtime::new().unwrap(), troth_client::HttpClient::new(&[]).unwrap());
+    let url = format!("http://{server}/v1/epochs?attest={}&after=0", "00".repeat(32));
+    let is_attested = async |after: Duration| {
+        tokio::time::sleep(after).await;
+        let reply = client.fetch(axum::http::Request::get(&url).body(Vec::new().into())).await;
+        reply.is_ok_and(|reply| reply.headers().contains_key("troth-attestation"))
+    };
+    let open_files = || std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
+    until("it attests", || runtime.block_on(is_attested(Duration::ZERO)));
+    let before = open_files();
+
+    crate::harness::signal(pid, rustix::process::Signal::STOP);
+    let visits = futures::future::join_all((0..150).map(|n| is_attested(n * Duration::from_millis(6))));
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        crate::harness::signal(pid, rustix::process::Signal::CONT);
+    };
+    runtime.block_on(futures::future::join(visits, resume));
+    until("it attests again", || runtime.block_on(is_attested(Duration::ZERO)));
+    assert!(open_files() <= before + 24, "it had {before} open files, and has {}", open_files());
+}
+
+#[test]
+fn the_file_of_a_network_whose_time_runs_ahead_holds_only_for_the_notice() {
+    let mut site = Site::new();
+    validator_and_publisher(&mut site, &[("clock_ahead_s", 365 * 86_400)]);
+    let checked = published(&site, OWN_FILE).checked.unwrap();
+    assert!(checked.at <= now() && checked.until <= now().after(Duration::from_secs(300)), "{checked:?}");
+}
+
 struct Stopping(std::process::Child);
 
 impl Drop for Stopping {
