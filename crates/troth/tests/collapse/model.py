@@ -44,7 +44,22 @@ KILLED, PAUSED, THIRD, LAGGARD = 1, 6, 11, 9
 SPEEDS = [1.0, 1.0, 1.1, 0.9, 1.0, 1.15, 1.0, 0.85, 1.1, 1.0, 0.9, 1.0]
 SERVING = ("http", "cold", "costly")
 EXECUTING = ("execut", "hasher", "background", "urgent")
-KINDS = "syn syn_again synack synack_again reset fin ack data data_again udp handshakes used dropped peer".split()
+KINDS = [
+    "syn",
+    "syn_again",
+    "synack",
+    "synack_again",
+    "reset",
+    "fin",
+    "ack",
+    "data",
+    "data_again",
+    "udp",
+    "handshakes",
+    "used",
+    "dropped",
+    "peer",
+]
 PACKETS = KINDS[:10]
 
 
@@ -62,15 +77,39 @@ def options():
     add("--surge", type=float, default=2, help="the multiple of the queries in the scenario `surge`")
     add("--packets", type=float, default=2400, help="that a link of the usual speed carries in a second")
     add("--queue-s", type=float, default=25, help="the depth of a link's queue")
-    add("--cores", type=float, default=1.25, help="for serving and executing, as a multiple of what the healthy load takes")
+    add(
+        "--cores",
+        type=float,
+        default=1.25,
+        help="for serving and executing, as a multiple of what the healthy load takes",
+    )
     add("--short", type=float, default=0.85, help="the same while three are faulty, in the scenario `faults`")
-    add("--execution", type=float, default=0.7, help="the share of the time that executing the healthy load's blocks takes")
+    add(
+        "--execution",
+        type=float,
+        default=0.7,
+        help="the share of the time that executing the healthy load's blocks takes",
+    )
     add("--laggard", type=float, default=0.6, help="its share of the usual cores")
-    add("--laggard-execution", type=float, default=0.3, help="the same for execution, in which large blocks are far cheaper")
+    add(
+        "--laggard-execution",
+        type=float,
+        default=0.3,
+        help="the same for execution, in which large blocks are far cheaper",
+    )
     add("--phases", default="12,6,25,10,10", help="the seconds of arriving, health, the trigger, settling and after")
     add("--ledger", type=int, default=20_000, help="the rows at the start")
-    add("--cache", type=int, help="the MB of each server's cache. Its data is then in $TMPDIR, and leaves the kernel's cache twice a second")
-    add("--fixed-weight", type=float, default=0, help="what a packet of consensus or of a publisher counts for; 0 lets it pass the queues")
+    add(
+        "--cache",
+        type=int,
+        help="the MB of each server's cache. Its data is then in $TMPDIR, and leaves the kernel's cache twice a second",
+    )
+    add(
+        "--fixed-weight",
+        type=float,
+        default=0,
+        help="what a packet of consensus or of a publisher counts for; 0 lets it pass the queues",
+    )
     add("--loads", type=int, default=12, help="processes, each with its own limit on sockets")
     add("--addresses", type=int, default=2, help="that each load process has")
     add("--no-liar", action="store_true", help="kill the third faulty server instead")
@@ -120,7 +159,10 @@ class Run:
         """Gives each server so many times the cores that the median one has used under the healthy load."""
         if not self.healthy_use:
             last = [self.cpu[self.begin + self.phases[0] - back] for back in range(2, 6)]
-            use = {kind: median(fmean(cpu[kind, server] for cpu in last) for server in range(SERVERS)) for kind in ("serving", "executing")}
+            use = {
+                kind: median(fmean(cpu[kind, server] for cpu in last) for server in range(SERVERS))
+                for kind in ("serving", "executing")
+            }
             self.healthy_use = use["serving"] + use["executing"], use["executing"]
         for server, (speed, execution_speed) in enumerate(self.speeds):
             executing = self.groups[server]["executing"]
@@ -142,7 +184,15 @@ class Run:
     def serve(self, server):
         """It starts on one core, and so has one thread of each kind. Those may later run on any core."""
         cores = sorted(os.sched_getaffinity(0))
-        command = [*self.on(server), "taskset", "-c", cores[server % len(cores)], self.troth, "serve", self.net / f"server-{server}"]
+        command = [
+            *self.on(server),
+            "taskset",
+            "-c",
+            cores[server % len(cores)],
+            self.troth,
+            "serve",
+            self.net / f"server-{server}",
+        ]
         self.servers[server] = self.spawn(f"server-{server}.log", *command)
 
     def tend(self, stop):
@@ -150,7 +200,9 @@ class Run:
         times, cores = {}, {str(core) for core in os.sched_getaffinity(0)}
         while not stop.wait(0.5 - time.time() % 0.5):
             used = self.cpu.setdefault(math.floor(time.time() - 0.25), Counter())
-            mine = [line.split() for line in Path("/proc/stat").read_text().splitlines() if line[3:].split()[0] in cores]
+            mine = [
+                line.split() for line in Path("/proc/stat").read_text().splitlines() if line[3:].split()[0] in cores
+            ]
             for name, column in [("idle", 4), ("stolen", 8)]:
                 total = sum(int(line[column]) for line in mine) / 100
                 used[name] += total - times.get(name, total)
@@ -160,7 +212,13 @@ class Run:
                     for task in os.listdir(f"/proc/{process.pid}/task"):
                         with suppress(OSError):
                             name = Path(f"/proc/{process.pid}/task/{task}/comm").read_text().strip()
-                            kind = "serving" if name.startswith(SERVING) else "executing" if name.startswith(EXECUTING) else "other"
+                            kind = (
+                                "serving"
+                                if name.startswith(SERVING)
+                                else "executing"
+                                if name.startswith(EXECUTING)
+                                else "other"
+                            )
                             if self.placed.get(task) != kind and process is self.servers[server]:
                                 (self.groups[server][kind] / "tasks").write_text(task)
                                 self.placed[task] = kind
@@ -175,11 +233,26 @@ class Run:
         args, net = self.args, self.net
         self.call("cc", "-O2", "-o", self.scratch / "tunnel", Path(__file__).with_name("tunnel.c"))
         hosts = [f"10.88.0.{1 + server}" for server in range(SERVERS)]
-        self.call(self.troth, "bench", "--found", net, "--server", ",".join(hosts), "--publisher", ",".join(hosts[::SITE]), "--tls", *self.ledger)
+        self.call(
+            self.troth,
+            "bench",
+            "--found",
+            net,
+            "--server",
+            ",".join(hosts),
+            "--publisher",
+            ",".join(hosts[::SITE]),
+            "--tls",
+            *self.ledger,
+        )
         for server in range(SERVERS):
             # A full block stands for as many seconds of writes as at the peak.
             file = net / f"server-{server}/settings.toml"
-            text, count = re.subn(r"(?m)^(# )?block_bytes = .*", f"block_bytes = {(2 << 20) * max(args.rows, 200) // 5000}", file.read_text())
+            text, count = re.subn(
+                r"(?m)^(# )?block_bytes = .*",
+                f"block_bytes = {(2 << 20) * max(args.rows, 200) // 5000}",
+                file.read_text(),
+            )
             if count != 1:
                 raise CouldNotRun("the settings have no block_bytes")
             if args.cache:
@@ -190,7 +263,11 @@ class Run:
         top = self.make_group(Path("/sys/fs/cgroup/cpu") / f"troth-collapse-{os.getpid()}")
         (top / "cpu.shares").write_text("262144")
         # Everything that this script starts goes ahead of other work on the machine, which would otherwise decide the outcome.
-        home = next(line.split(":")[2] for line in Path("/proc/self/cgroup").read_text().split() if "cpu" in line.split(":")[1].split(","))
+        home = next(
+            line.split(":")[2]
+            for line in Path("/proc/self/cgroup").read_text().split()
+            if "cpu" in line.split(":")[1].split(",")
+        )
         (top / "cgroup.procs").write_text(str(os.getpid()))
         self.stack.callback(Path(f"/sys/fs/cgroup/cpu{home}/cgroup.procs").write_text, str(os.getpid()))
         for server in range(SERVERS):
@@ -198,7 +275,18 @@ class Run:
             executing = self.make_group(both / "executing")
             self.groups[server] = {"serving": self.make_group(both / "serving"), "executing": executing, "other": top}
         rates = [args.packets * speed for speed in SPEEDS]
-        command = ["nice", "-n", "-15", self.scratch / "tunnel", SERVERS, args.loads, args.addresses, args.queue_s, args.fixed_weight, *rates]
+        command = [
+            "nice",
+            "-n",
+            "-15",
+            self.scratch / "tunnel",
+            SERVERS,
+            args.loads,
+            args.addresses,
+            args.queue_s,
+            args.fixed_weight,
+            *rates,
+        ]
         self.tunnel = subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE, text=True)
         self.stack.callback(lambda: (self.tunnel.kill(), self.tunnel.wait()))
         self.namespaces = self.tunnel.stdout.readline().split()
@@ -216,7 +304,15 @@ class Run:
             time.sleep(0.3)
         for server in range(0, SERVERS, SITE):
             folder = net / f"publisher-{server // SITE}"
-            publish = ["cluster", "publish", folder / "network.json", "--key", folder / "key", "--listen", "0.0.0.0:7449"]
+            publish = [
+                "cluster",
+                "publish",
+                folder / "network.json",
+                "--key",
+                folder / "key",
+                "--listen",
+                "0.0.0.0:7449",
+            ]
             self.spawn(f"publisher-{server}.log", *self.on(server), self.troth, *publish)
         stop = threading.Event()
         tender = threading.Thread(target=self.tend, args=[stop])
@@ -230,12 +326,43 @@ class Run:
         self.begin = math.ceil(time.time()) + 4
         surge = args.surge if args.scenario == "surge" and not args.control else 1
         rates = [round(args.queries * (surge if phase == 2 else 1)) for phase in range(5)]
-        stages = ",".join(f"{seconds}:{queries}/{args.rows}" for seconds, queries in zip(self.phases, rates))
-        bench = [args.client or self.troth, "bench", "--network", net / "network.json", "--keys", net / "keys", *self.ledger, "--visits"]
-        bench += ["--warm-up", 0, "--stages", stages, "--machines", args.loads, "--start-at", self.begin, *args.bench.split()]
+        stages = ",".join(
+            f"{seconds}:{queries}/{args.rows}" for seconds, queries in zip(self.phases, rates, strict=False)
+        )
+        bench = [
+            args.client or self.troth,
+            "bench",
+            "--network",
+            net / "network.json",
+            "--keys",
+            net / "keys",
+            *self.ledger,
+            "--visits",
+        ]
+        bench += [
+            "--warm-up",
+            0,
+            "--stages",
+            stages,
+            "--machines",
+            args.loads,
+            "--start-at",
+            self.begin,
+            *args.bench.split(),
+        ]
         saved = [self.scratch / f"run-{load}" for load in range(args.loads)]
         loads = [
-            self.spawn(f"load-{load}.log", *self.on(SERVERS + load), "env", "TOKIO_WORKER_THREADS=2", *bench, "--machine", load, "--save", file)
+            self.spawn(
+                f"load-{load}.log",
+                *self.on(SERVERS + load),
+                "env",
+                "TOKIO_WORKER_THREADS=2",
+                *bench,
+                "--machine",
+                load,
+                "--save",
+                file,
+            )
             for load, file in enumerate(saved)
         ]
         self.disturb()
@@ -262,7 +389,16 @@ class Run:
             self.at(arriving + healthy - 2)
             tls = self.net / f"server-{THIRD}/tls"
             liar = ["liar", f"{THIRD}=altering", "--network", self.net / "network.json", "--listen", "0.0.0.0:7448"]
-            self.liars[THIRD] = self.spawn("liar.log", *self.on(THIRD), self.troth, *liar, "--tls-certificate", tls / "certificate.pem", "--tls-key", tls / "key.pem")
+            self.liars[THIRD] = self.spawn(
+                "liar.log",
+                *self.on(THIRD),
+                self.troth,
+                *liar,
+                "--tls-certificate",
+                tls / "certificate.pem",
+                "--tls-key",
+                tls / "key.pem",
+            )
         self.at(arriving + healthy)
         if args.scenario == "faults":
             self.limit(args.short)
@@ -271,7 +407,11 @@ class Run:
         for server in paused:
             self.servers[server].send_signal(signal.SIGSTOP)
         if lies:
-            self.call(*self.on(THIRD), "nft", "table ip lie { chain lie { type nat hook prerouting priority dstnat; tcp dport 7400 redirect to :7448; }; }")
+            self.call(
+                *self.on(THIRD),
+                "nft",
+                "table ip lie { chain lie { type nat hook prerouting priority dstnat; tcp dport 7400 redirect to :7448; }; }",
+            )
         self.at(arriving + healthy + trigger)
         self.limit(args.cores)
         for server in killed:
@@ -285,17 +425,26 @@ class Run:
 
 def judge(run, saved):
     args, out = run.args, run.scratch
-    report = json.loads(run.call(args.client or run.troth, "bench", "--merge", *saved, "--plots", out, "--format", "json", ok=(0, 1)))
+    report = json.loads(
+        run.call(args.client or run.troth, "bench", "--merge", *saved, "--plots", out, "--format", "json", ok=(0, 1))
+    )
     (out / "report.json").write_text(json.dumps(report))
-    seconds = [{name: float(cell or "nan") for name, cell in row.items()} for row in csv.DictReader((out / "seconds.csv").open())]
+    seconds = [
+        {name: float(cell or "nan") for name, cell in row.items()}
+        for row in csv.DictReader((out / "seconds.csv").open())
+    ]
     links = {int(line.split()[0]) - run.begin: [float(word) for word in line.split()[1:]] for line in run.link_lines}
     for at, second in enumerate(seconds):
         link = links[max(second for second in links if second <= at)]
         cpu = run.cpu.get(run.begin + at, Counter())
-        second.update(zip(KINDS, link))
+        second.update(zip(KINDS, link, strict=False))
         second.update(packets=sum(link[: len(PACKETS)]), link_busy=median(link[len(KINDS) :: 2]))
-        second.update(link_wait_s=max(0, median(link[len(KINDS) + 1 :: 2])), link_wait_most_s=max(0, *link[len(KINDS) + 1 :: 2]))
-        second.update({kind: median(cpu[kind, server] for server in range(SERVERS)) for kind in ("serving", "executing", "other")})
+        second.update(
+            link_wait_s=max(0, median(link[len(KINDS) + 1 :: 2])), link_wait_most_s=max(0, *link[len(KINDS) + 1 :: 2])
+        )
+        second.update(
+            {kind: median(cpu[kind, server] for server in range(SERVERS)) for kind in ("serving", "executing", "other")}
+        )
         second.update(idle=cpu["idle"], stolen=cpu["stolen"])
         second.update(threads={name: used for name, used in cpu.items() if isinstance(name, str)})
     (out / "seconds.json").write_text(json.dumps(seconds))
@@ -307,20 +456,43 @@ def judge(run, saved):
         return median([second[name] for second in part if not math.isnan(second[name])] or [math.inf])
 
     columns = {
-        "answers": ("queries", mean, 0), "rows": ("rows", mean, 0), "failed": ("failed", mean, 0), "calls": ("query_calls", mean, 0),
-        "w.calls": ("write_calls", mean, 0), "dialled": ("syn", mean, 0), "TLS": ("handshakes", mean, 0), "packets": ("packets", mean, 0),
-        "link": ("link_busy", mean, 2), "queue s": ("link_wait_s", mean, 2), "most s": ("link_wait_most_s", mean, 2),
-        "serving": ("serving", mean, 3), "execut.": ("executing", mean, 3), "open99": ("open_p99_ms", typical, 0),
-        "new50": ("connecting_p50_ms", typical, 0), "new99": ("connecting_p99_ms", typical, 0), "write99": ("write_p99_ms", typical, 0),
-        "age99": ("header_age_p99_ms", typical, 0), "sockets": ("load_sockets", mean, 0), "idle": ("idle", mean, 1), "stolen": ("stolen", mean, 1), "late": ("load_late_ms", typical, 0),
+        "answers": ("queries", mean, 0),
+        "rows": ("rows", mean, 0),
+        "failed": ("failed", mean, 0),
+        "calls": ("query_calls", mean, 0),
+        "w.calls": ("write_calls", mean, 0),
+        "dialled": ("syn", mean, 0),
+        "TLS": ("handshakes", mean, 0),
+        "packets": ("packets", mean, 0),
+        "link": ("link_busy", mean, 2),
+        "queue s": ("link_wait_s", mean, 2),
+        "most s": ("link_wait_most_s", mean, 2),
+        "serving": ("serving", mean, 3),
+        "execut.": ("executing", mean, 3),
+        "open99": ("open_p99_ms", typical, 0),
+        "new50": ("connecting_p50_ms", typical, 0),
+        "new99": ("connecting_p99_ms", typical, 0),
+        "write99": ("write_p99_ms", typical, 0),
+        "age99": ("header_age_p99_ms", typical, 0),
+        "sockets": ("load_sockets", mean, 0),
+        "idle": ("idle", mean, 1),
+        "stolen": ("stolen", mean, 1),
+        "late": ("load_late_ms", typical, 0),
     }
     print("second", *(f"{title:>7}" for title in columns))
     for first in range(0, len(seconds), 5):
         part = seconds[first : first + 5]
-        print(f"{first:6}", *(f"{of(part, name):7.{digits}f}".replace("  inf", "never") for name, of, digits in columns.values()))
+        print(
+            f"{first:6}",
+            *(f"{of(part, name):7.{digits}f}".replace("  inf", "never") for name, of, digits in columns.values()),
+        )
 
     ends = [sum(run.phases[: phase + 1]) for phase in range(5)]
-    print("The healthy load took {:.3f} cores of a server to serve and execute, and {:.3f} of those to execute.".format(*run.healthy_use))
+    print(
+        "The healthy load took {:.3f} cores of a server to serve and execute, and {:.3f} of those to execute.".format(
+            *run.healthy_use
+        )
+    )
     print("For each query that is offered:")
     for name, phase in [("healthy", 1), ("trigger", 2), ("after", 4)]:
         part = seconds[ends[phase - 1] : ends[phase]]
@@ -328,16 +500,27 @@ def judge(run, saved):
         kinds = ["queries", "query_calls", "write_calls", "handshakes", "used", "packets", *PACKETS]
         print(f"  {name}:", ", ".join(f"{kind} {mean(part, kind) / offered:.2f}" for kind in kinds))
     healthy, trigger, after = (seconds[ends[phase - 1] : ends[phase]] for phase in (1, 2, 4))
-    slow = [at for at in range(ends[2], ends[4] - 3) if not seconds[at]["connecting_p99_ms"] <= 1000 or not seconds[at]["open_p99_ms"] <= 1000]
+    slow = [
+        at
+        for at in range(ends[2], ends[4] - 3)
+        if not seconds[at]["connecting_p99_ms"] <= 1000 or not seconds[at]["open_p99_ms"] <= 1000
+    ]
     normal = "never" if slow and slow[-1] >= ends[4] - 6 else f"{slow[-1] + 1 - ends[2] if slow else 0} s"
-    failed = {work: sum((Counter(stage[f"{work}_calls"]["failed_requests"]) for stage in report["stages"]), Counter()) for work in ("query", "write")}
+    failed = {
+        work: sum((Counter(stage[f"{work}_calls"]["failed_requests"]) for stage in report["stages"]), Counter())
+        for work in ("query", "write")
+    }
     print(f"Failed queries: {dict(failed['query'])}. Failed writes: {dict(failed['write'])}.")
     print(f"{report['wrong']} of {report['compared']} compared answers were wrong.")
-    print(f"During the trigger: {mean(trigger, 'queries'):.0f} answers and {mean(trigger, 'rows'):.0f} rows a second. Every p99 is under 1 s after: {normal}.")
+    print(
+        f"During the trigger: {mean(trigger, 'queries'):.0f} answers and {mean(trigger, 'rows'):.0f} rows a second. Every p99 is under 1 s after: {normal}."
+    )
     if run.crashed:
         raise CouldNotRun(f"servers {run.crashed} ended by themselves")
     if mean(healthy, "queries") < 0.9 * args.queries or typical(healthy, "load_late_ms") > 200:
-        raise CouldNotRun("the load was not carried before the trigger, so this machine is too slow or too busy for these options")
+        raise CouldNotRun(
+            "the load was not carried before the trigger, so this machine is too slow or too busy for these options"
+        )
     share = mean(after, "queries") / args.queries
     print(f"From {run.phases[3]} s after the trigger ended, {share:.0%} of the offered queries were answered.")
     return int(share < 0.9 or report["wrong"] > 0)
@@ -350,7 +533,9 @@ def main():
         raise CouldNotRun("it needs root, the cpu controller of cgroup v1, and the program in $TROTH")
     files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (files, files))
-    os.environ["no_proxy"] = os.environ["NO_PROXY"] = "*"  # Only this script's own servers can be reached from its namespaces.
+    os.environ["no_proxy"] = os.environ["NO_PROXY"] = (
+        "*"  # Only this script's own servers can be reached from its namespaces.
+    )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if os.environ.get("TROTH_UNSHARED") != str(os.getpid()):
         os.environ["TROTH_UNSHARED"] = str(os.getpid())
@@ -367,7 +552,12 @@ def main():
             return judge(run, saved)
         finally:
             if args.keep:
-                shutil.copytree(scratch, args.keep, ignore=shutil.ignore_patterns("net", "tunnel*", "run-*", "*.svg"), dirs_exist_ok=True)
+                shutil.copytree(
+                    scratch,
+                    args.keep,
+                    ignore=shutil.ignore_patterns("net", "tunnel*", "run-*", "*.svg"),
+                    dirs_exist_ok=True,
+                )
             if not args.cache:
                 subprocess.run(["umount", "--lazy", scratch])
 
@@ -377,6 +567,6 @@ if __name__ == "__main__":
         sys.exit(main())
     except CouldNotRun as error:
         print(f"Could not run: {error}")
-    except (Exception, KeyboardInterrupt):
+    except (Exception, KeyboardInterrupt):  # noqa: BLE001 - the exit code 1 must mean a collapse
         traceback.print_exc()
     sys.exit(2)

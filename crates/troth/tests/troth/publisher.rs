@@ -209,12 +209,12 @@ fn a_pause_of_the_publisher_leaves_it_few_connections_and_it_attests_again() {
     let before = open_files();
 
     crate::harness::signal(pid, rustix::process::Signal::STOP);
-    let visits = futures::future::join_all((0..150).map(|n| is_attested(n * Duration::from_millis(6))));
+    let visits = futures_util::future::join_all((0..150).map(|n| is_attested(n * Duration::from_millis(6))));
     let resume = async {
         tokio::time::sleep(Duration::from_secs(1)).await;
         crate::harness::signal(pid, rustix::process::Signal::CONT);
     };
-    runtime.block_on(futures::future::join(visits, resume));
+    runtime.block_on(futures_util::future::join(visits, resume));
     until("it attests again", || runtime.block_on(is_attested(Duration::ZERO)));
     assert!(open_files() <= before + 24, "it had {before} open files, and has {}", open_files());
 }
