@@ -117,7 +117,7 @@ def options():
     add("--bench", default="", help="further options for `troth bench`")
     add("--keep", type=Path, help="a folder for the logs and figures")
     if parser.parse_args().scenario == "machines":
-        parser.set_defaults(phases="20,6,150,10,20", ledger=500_000, cache=16, fixed_weight=0.04, short=0.8)
+        parser.set_defaults(phases="20,6,150,10,20", ledger=500_000, cache=16, fixed_weight=0.04, short=0.9)
     args = parser.parse_args()
     args.scenario = "faults" if args.scenario == "machines" else args.scenario
     args.queries = args.queries or (1400 if args.scenario == "laggard" else 2000)
@@ -136,7 +136,7 @@ class Run:
             self.speeds[LAGGARD] = args.laggard, args.laggard_execution
 
     def call(self, *command, ok=(0,)):
-        result = subprocess.run([str(word) for word in command], capture_output=True, text=True)
+        result = subprocess.run([str(word) for word in command], capture_output=True, text=True, check=False)
         if result.returncode not in ok:
             raise CouldNotRun(f"{command[:3]} failed: {result.stderr[-500:]}")
         return result.stdout
@@ -445,6 +445,7 @@ def judge(run, saved):
         second.update(
             {kind: median(cpu[kind, server] for server in range(SERVERS)) for kind in ("serving", "executing", "other")}
         )
+        second.update(links_busy=link[len(KINDS) :: 2])
         second.update(idle=cpu["idle"], stolen=cpu["stolen"])
         second.update(threads={name: used for name, used in cpu.items() if isinstance(name, str)})
     (out / "seconds.json").write_text(json.dumps(seconds))
@@ -559,7 +560,7 @@ def main():
                     dirs_exist_ok=True,
                 )
             if not args.cache:
-                subprocess.run(["umount", "--lazy", scratch])
+                subprocess.run(["umount", "--lazy", scratch], check=False)
 
 
 if __name__ == "__main__":
