@@ -1,7 +1,7 @@
 //! Estimates how long packets wait in the queue of this server's link, from the round trips of visitors' handshakes.
 //!
 //! Visitors are near or far, but a standing queue delays them all. So it shows in the quickest of the recent handshakes, as the
-//! excess over what that usually takes. Slow handshakes cannot feign a queue while any prompt one is among them.
+//! excess over what that usually takes. Slow handshakes cannot feign a queue while a few prompt ones are among them.
 
 use std::{
     collections::VecDeque,
@@ -12,10 +12,12 @@ use super::address_prefix::AddressPrefix;
 
 /// The recent handshakes are those of this time, or as many more as it takes to have so many addresses.
 const WINDOW: Duration = Duration::from_millis(150);
-const ADDRESSES_MIN: usize = 6;
+const ADDRESSES_MIN: usize = 9;
+/// So many of the quickest are left out. Peers and publishers may come by another link.
+const OUTLIERS: usize = 3;
 const HANDSHAKES_MAX: usize = 256;
 /// Only a crowd shows what is usual. A few callers, such as peers and publishers, may all be much nearer than visitors are.
-const CROWD_WINDOW: Duration = Duration::from_millis(400);
+const CROWD_WINDOW: Duration = Duration::from_millis(600);
 /// Until it has learned from so many estimates, it reports no delay.
 const WEIGHT_MIN: f64 = 40.0;
 /// The usual round trip is the mean over about this time.
@@ -79,8 +81,8 @@ impl LinkDelay {
             self.recent.clear();
             return Duration::ZERO;
         }
-        let quickest_s =
-            self.recent.iter().map(|handshake| handshake.round_trip).min().unwrap_or_default().as_secs_f64();
+        let mut round_trips = Vec::from_iter(self.recent.iter().map(|handshake| handshake.round_trip));
+        let quickest_s = round_trips.select_nth_unstable(OUTLIERS).1.as_secs_f64();
         let is_crowd = restraint != Restraint::None || newest.at - self.recent[0].at < CROWD_WINDOW;
         if newest.at > self.learned_at && is_crowd {
             self.learn(quickest_s, restraint, now);
