@@ -5,7 +5,7 @@ summary: The binder records what a statement's names meant, and validators check
 
 # A plan records its meaning
 
-A plan holds ids and heights. Four independent tests found that those outlived what they stood for, in thirteen ways: a name passed to another
+A plan holds ids and heights. Four independent tests found that those outlived what they stood for: a name passed to another
 object, a column was erased for the first time, or the network restarted. Each reader had its own check, and each check looked at the finished plan,
 from which rewrites had dropped views, counted columns and marks.
 
@@ -58,3 +58,8 @@ of the greatest size, 60 KiB, uses up the work of a transaction with about 400 b
 
 A new column can capture a name in a subquery, and a wider type can turn a whole division into a decimal one. Neither passes a name on, so a
 transaction's later query follows the new schema, as `AS OF` does.
+
+## The browser's download
+
+The record and its checks passed both ceilings, by 524 and 3,453 bytes. Two calls of `expect` had linked the debug formats of every plan and reason, and
+without them and one sort the rest is 9,800 bytes smaller. Words and code that only errors, saved answers and `EXPLAIN` need have left the first download. The two now take 249,417 and 519,642 bytes.

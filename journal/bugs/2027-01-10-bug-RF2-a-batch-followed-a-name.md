@@ -15,3 +15,5 @@ state: fixed
 **Test.** `a_batch_does_not_go_on_in_another_table_or_history`, in `crates/testkit/tests/governance/meaning.rs`.
 
 **Cost.** None.
+
+The script that found it demands that the `BATCH` is still running once the rename has committed. It now stops at that moment, so the script sometimes cannot run.
