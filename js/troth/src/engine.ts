@@ -167,7 +167,8 @@ export class LocalEngine {
 
   async #lastKnown({ text, parameters }: Statement, began: number, over: Promise<unknown>, cancelled: Promise<void>) {
     await this.#loadRest(cancelled);
-    const step: LastKnownStep = await this.#core.lastKnown(text, parameters, performance.now() - began, over, cancelled);
+    const waited = performance.now() - began;
+    const step: LastKnownStep = await this.#core.lastKnown(text, parameters, waited, over, cancelled);
     checkDistinct(step.columns);
     return step;
   }

@@ -324,7 +324,7 @@ impl<D: Platform> LightClientOn<D> {
                 return (call, result, is_attested);
             }
             self.platform.sleep_until(again_at).await;
-            again_after += again_after + FIRST_PAUSE;
+            again_after = 2 * again_after + FIRST_PAUSE;
         }
     }
 

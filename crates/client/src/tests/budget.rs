@@ -97,6 +97,8 @@ fn every_request_keeps_to_its_deadline_and_its_calls_and_one_honest_server_is_en
             match call.server {
                 server if Some(server) == honest_server => honest(stage, call, Script::at(2)),
                 N.. => faulty(stage, call, way % 7, delay),
+                // A write trusts that no more than f of those that prove the chain late are faulty.
+                3.. if way == 9 && work == Work::Write => silent(),
                 _ => faulty(stage, call, way, delay),
             }
         });

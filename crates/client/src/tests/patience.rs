@@ -3,7 +3,7 @@
 use super::{device::*, stage::*};
 use crate::{Call, Client, Fault, Limits, Now};
 use std::{collections::BTreeSet, time::Duration};
-use troth_model::{Checked, SecretKey, Timestamp};
+use troth_model::{Checked, SecretKey, Timestamp, system::receipts};
 
 const MS: Duration = Duration::from_millis(1);
 const LIFE: Duration = Duration::from_secs(60);
@@ -74,5 +74,48 @@ fn late_requests_fetch_no_more_hints_once_one_has_shown_load_or_none_has_come() 
         (0..10).for_each(|_| assert!(finish(&phone, phone.ask(&short_query())).is_err()));
         let fetched = phone.platform.hints_fetched.get();
         assert!((1..=most).contains(&fetched), "{fetched} hints in 20 s");
+    }
+}
+
+/// Each server's reply to a write, in a chain whose headers are `lag` old. It comes after 8 s, unless the call need not wait.
+fn pending(stage: &Stage, call: &Call, now: Now, lag: Duration) -> Response {
+    let is_held = !call.target.contains(Call::UNLESS_LATE) || lag < Call::LATE_AGE;
+    let delay = if is_held { 8000 * MS } else { 50 * MS };
+    let height = (now.steady + delay - lag).as_millis() as u64 / 25;
+    let time = START.after(Duration::from_millis(25 * height));
+    let reply = stage.reply(Script { time, block_ms: 25, table: receipts::TABLE, ..Script::at(height) });
+    (delay, Ok(stage.date_with_age(&call.body, reply, now.wall, lag)))
+}
+
+/// The servers that a write calls before it expires, and how many calls it makes in all.
+fn search(mut client: Client, respond: impl Fn(&Call, Now) -> Response) -> (BTreeSet<usize>, usize) {
+    let (start, mut in_time) = (10_000 * MS, BTreeSet::new());
+    let write = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), now(start).wall, [0; 16]).unwrap();
+    let ran = run_from(start, &mut client, write.clone(), |call, now| {
+        in_time.extend((now.wall < write.id().expiry).then_some(call.server));
+        respond(call, now)
+    });
+    (in_time, ran.asked.len())
+}
+
+#[test]
+fn a_write_goes_to_few_more_than_f_servers_while_the_chain_is_proven_late_and_otherwise_to_all() {
+    let stage = Stage::new();
+    for client in hinted(&stage) {
+        let (servers, calls) = search(client, |call, now| pending(&stage, call, now, 5000 * MS));
+        assert!((4..=5).contains(&servers.len()) && calls <= 8, "{calls} calls to {servers:?}");
+    }
+    for client in hinted(&stage) {
+        assert_eq!(search(client, |call, now| pending(&stage, call, now, 1000 * MS)).0.len(), SERVERS);
+    }
+}
+
+#[test]
+fn f_liars_that_prove_the_chain_late_cannot_keep_a_write_from_any_other_server() {
+    let stage = Stage::new();
+    for (mut client, first) in (0..3).flat_map(|first| hinted(&stage).map(|client| (client, first))) {
+        client.prefer(first);
+        let respond = |call: &Call, now| if call.server < 3 { pending(&stage, call, now, 5000 * MS) } else { silent() };
+        assert_eq!(search(client, respond).0.len(), SERVERS);
     }
 }

@@ -1,7 +1,7 @@
 //! How a request asks for a time reading. A validator's timekeeper supplies it, and a mirror asks upstream.
 
+use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
-use troth_client::Stall;
 use troth_model::{Freshness, Hash, Nonce, TimeReading};
 
 use super::{StampRequest, WISHES_MAX};
@@ -28,9 +28,9 @@ impl Readings {
         self.stamp(nonce.leaf(), true)
     }
 
-    /// Ends if a reading for this request shows that the chain has stalled, and otherwise never.
-    pub async fn stall(&self, freshness: Freshness) {
-        let shows_stall = |reading: TimeReading| reading.header_age() >= Stall::CAPPED_AGE;
+    /// Ends if a reading for this request shows that the newest header is at least so old, and otherwise never.
+    pub async fn stall(&self, freshness: Freshness, age: Duration) {
+        let shows_stall = |reading: TimeReading| reading.header_age() >= age;
         match freshness {
             Freshness::Nonce(nonce) if self.read_time(nonce).await.is_ok_and(shows_stall) => {}
             _ => std::future::pending().await,

@@ -56,6 +56,9 @@ pub struct Flags {
     /// header since it started serves only these.
     #[param(max_length = 0, rename = "last-known")]
     last_known: Option<String>,
+    /// Write `?unless-late`, with no value, on a copy of a write that has a nonce. It is not held while the newest header is 2 s old.
+    #[param(max_length = 0, rename = "unless-late")]
+    unless_late: Option<String>,
     /// A nonce in hex. The reply's header `troth-attestation` may then hold a publisher's word that the epoch has not ended.
     #[param(pattern = "^[0-9a-f]{64}$")]
     attest: Option<String>,
