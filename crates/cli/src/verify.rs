@@ -3,7 +3,9 @@
 //! The proofs show that the rows answer some query as of some height, but the file's author chose both. So every format
 //! prints the query and the date of that height, and the reader can insist on a query and an age.
 
+mod age;
 mod file;
+mod query;
 
 pub use file::Archive;
 
@@ -11,18 +13,19 @@ use crate::{
     connect, files,
     show::{self, Format, Report, Saved, Sheet, Style},
 };
+use age::Clocks;
 use anyhow::{Context, Result, bail, ensure};
 use file::{Line, Lines, Parameter};
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use query::{Origin, SavedQuery};
 use std::{
     io::{BufRead, BufReader, Seek, SeekFrom},
     path::PathBuf,
     process::ExitCode,
     time::{Duration, SystemTime},
 };
-use troth_client::{Accepted, LightClient, Limits, PagedQuery, Servers, SignatureCache, Warrant};
-use troth_model::{Catalogue, Datum, EpochProof, Moment, Network, Query, Reply, ServerAddress, Timestamp};
-use troth_sql::{Command, Dialect, Plan, Splitter};
+use troth_client::{Accepted, Limits, PagedQuery, SignatureCache, Warrant};
+use troth_model::{Catalogue, Datum, EpochProof, Query, Reply, Timestamp};
+use troth_sql::{Dialect, Splitter};
 use troth_verify::{CertifiedHeader, Fork, ScanResults, Verified};
 
 const MISREAD_VIEW: &str = "the release that saved it let a view see columns that were added later, so its proofs may answer \
@@ -62,16 +65,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let trust = SignatureCache::new(&files::network(&args.network)?)?;
+    let network = files::network(&args.network)?;
+    let trust = SignatureCache::new(&network)?;
     let mut lines = Lines { input: BufReader::new(files::open(&args.file)?), number: 0 };
+    let clocks = args.max_age.map(|_| Clocks::read(&network)).transpose()?;
     let mut expected = Splitter::new();
     expected.push(args.expect.as_deref().unwrap_or_default());
     expected.finish();
     let mut next_expected = expected.next_statement();
     loop {
-        let report = check(&mut lines, &trust, &args, next_expected.as_deref()).unwrap_or_else(|error| {
-            Report::Refused { reason: format!("{}, line {}: {error:#}", args.file.display(), lines.number) }
-        });
+        let report =
+            check(&mut lines, &trust, clocks.as_ref(), &args, next_expected.as_deref()).unwrap_or_else(|error| {
+                Report::Refused { reason: format!("{}, line {}: {error:#}", args.file.display(), lines.number) }
+            });
         let exit_code = report.exit_code();
         report.print(args.format, Style::default())?;
         next_expected = expected.next_statement();
@@ -82,7 +88,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Checks the next answer as a client would have, except that it may be of any age unless `args` limits that.
-fn check(lines: &mut Lines, trust: &SignatureCache, args: &Args, expected: Option<&str>) -> Result<Report> {
+fn check(
+    lines: &mut Lines,
+    trust: &SignatureCache,
+    clocks: Option<&Clocks>,
+    args: &Args,
+    expected: Option<&str>,
+) -> Result<Report> {
+    clocks.iter().try_for_each(|clocks| clocks.share_epochs(trust))?;
     ensure!(expected.is_some() || args.expect.is_none(), "the file answers more queries than were expected");
     let (sql, parameters, pinned_at, dialect, budget) = match lines.next()? {
         Some(Line::Query { sql, parameters, pinned_at, planner, max_proof_bytes }) => {
@@ -98,40 +111,13 @@ fn check(lines: &mut Lines, trust: &SignatureCache, args: &Args, expected: Optio
     let catalogue = catalogue(&Reply::decode_saved(&reply)?, trust)?;
     let parameters: Vec<_> =
         parameters.iter().map(Parameter::datum).collect::<Option<_>>().context("a parameter is not of its type")?;
-    // What is checked is the very text that is shown.
     let sql = troth_sql::without_comments(&sql)?;
-    let command = troth_sql::parse_in(dialect, &sql, &parameters, &catalogue)?;
-    if let Some(expected) = expected {
-        let values: Vec<_> = args.parameters.iter().cloned().map(Datum::Text).collect();
-        let expected_in = |dialect| troth_sql::parse_in(dialect, expected, &values, &catalogue).context("in --expect");
-        let is_expected = command == expected_in(dialect)?;
-        ensure!(is_expected, "it answers another query than the one expected, or has other parameters: {sql:.200}");
-        // The file's author chose the dialect, which must not decide what moment the reader has asked for.
-        if let Some(time) = named_time(&command) {
-            ensure!(
-                named_time(&expected_in(Dialect::default())?) == Some(time),
-                "it is in the format of Troth 0.1, and leaves out the writes during the second that --expect names; \
-                 to accept the start of that second, expect AS OF '{}'",
-                troth_model::time::format(time.int() / 1000).replace('Z', ".0001Z")
-            );
-        }
-    }
-    if dialect == Dialect::V1 && named_time(&command).is_some() {
-        show::note(
-            "This answer is in the format of Troth 0.1, whose AS OF leaves out the writes during the second that it names.",
-        );
-    }
-    // Earlier releases read a view as if the network had been founded with the columns of that day.
-    let has_misread_view = dialect < Dialect::V4
-        && troth_sql::parse_in(dialect, &sql, &parameters, &Catalogue::decode(catalogue.bytes())?).as_ref()
-            != Ok(&command);
-    let (Command::Select(plan) | Command::Explain(plan)) = &command else { bail!("the query is not a SELECT") };
+    let query = SavedQuery { dialect, sql: &sql, parameters: &parameters, catalogue: &catalogue };
+    let values: Vec<_> = args.parameters.iter().cloned().map(Datum::Text).collect();
+    let command = query.command(expected.map(|text| (text, &values[..])))?;
     let budget_max = u64::from(args.max_proof) << 20;
-    let replay_under = |bytes: u64, lines: &mut Lines| {
-        let reading = match command {
-            Command::Explain(_) => PagedQuery::explaining(plan.clone(), &catalogue),
-            _ => PagedQuery::new(plan.clone()),
-        };
+    let replay_under = |(bytes, origin): (u64, Origin), lines: &mut Lines| {
+        let reading = origin.reading(&command, &catalogue)?;
         let mut reading = pinned_at.into_iter().fold(reading, PagedQuery::pinned_at);
         reading.limit_proof(bytes.min(budget_max));
         let answer = replay(reading, reply.clone(), lines, trust, args.format)?;
@@ -140,13 +126,16 @@ fn check(lines: &mut Lines, trust: &SignatureCache, args: &Args, expected: Optio
         Ok(answer)
     };
     let start = lines.input.stream_position().ok().map(|position| (position, lines.number));
-    let mut replayed = replay_under(budget.unwrap_or(LIKELY_BUDGETS[0] << 20), lines);
-    if let Some((position, number)) = start.filter(|_| replayed.is_err() && budget.is_none()) {
+    let budgets = budget.map_or(LIKELY_BUDGETS.map(|mib| mib << 20).into(), |bytes| vec![bytes]);
+    let mut ways =
+        Origin::likely(&command).iter().flat_map(|&origin| budgets.iter().map(move |&bytes| (bytes, origin)));
+    let mut replayed = replay_under(ways.next().expect("there is a first"), lines);
+    if let Some((position, number)) = start.filter(|_| replayed.is_err()) {
         let failed_at = lines.number;
-        let found = LIKELY_BUDGETS[1..].iter().find_map(|mib| {
+        let found = ways.find_map(|way| {
             lines.input.seek(SeekFrom::Start(position)).ok()?;
             lines.number = number;
-            replay_under(mib << 20, lines).ok()
+            replay_under(way, lines).ok()
         });
         match found {
             Some(answer) => replayed = Ok(answer),
@@ -154,7 +143,7 @@ fn check(lines: &mut Lines, trust: &SignatureCache, args: &Args, expected: Optio
         }
     }
     let (sheet, warrant) = match replayed {
-        Err(error) if has_misread_view => return Err(error.context(MISREAD_VIEW)),
+        Err(error) if query.has_misread_view()? => return Err(error.context(MISREAD_VIEW)),
         Err(error) if budget > Some(budget_max) => {
             return Err(error.context("it was saved under a greater --max-proof"));
         }
@@ -164,9 +153,9 @@ fn check(lines: &mut Lines, trust: &SignatureCache, args: &Args, expected: Optio
     let as_of_time = date(&warrant, lines, trust)?;
     let now = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed()?);
     let age = now.since(as_of_time);
-    let age = match args.max_age {
-        Some(most) => {
-            let age = age.max(age_by_the_network(args, as_of_time, most)?);
+    let age = match args.max_age.zip(clocks) {
+        Some((most, clocks)) => {
+            let age = age.max(clocks.age_of(as_of_time, most)?);
             ensure!(age <= most, "it shows the state of {} ago", show::duration(age));
             age
         }
@@ -197,48 +186,6 @@ fn replay(
     Ok((sheet, reading.finish()))
 }
 
-/// The time that the query's `AS OF` names.
-fn named_time(command: &Command) -> Option<Timestamp> {
-    match command {
-        Command::Select(Plan { as_of: Moment::Time(time), .. })
-        | Command::Explain(Plan { as_of: Moment::Time(time), .. }) => Some(*time),
-        _ => None,
-    }
-}
-
-/// The network may run ahead of this machine's clock for good, once its servers' clocks have been fast. By that clock alone,
-/// a saved answer would then look new for as long.
-///
-/// No time reading makes an answer look too new, but a liar's can make it look old. So all servers are asked, and the answer
-/// counts as older than `most` only once f + 1 have said so, or the others have failed.
-fn age_by_the_network(args: &Args, date: Timestamp, most: Duration) -> Result<Duration> {
-    let network = files::network(&args.network)?;
-    let faults = SignatureCache::new(&network)?.trust().committee().faults();
-    let limits = Limits { learns_addresses: false, ..Limits::default() };
-    let alone = |server: &ServerAddress| Servers::new(&Network { servers: vec![server.clone()], ..network.clone() });
-    let servers = network.servers.iter().map(alone).collect::<Result<Vec<_>, _>>()?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
-        let ask = async |server| LightClient::new(server, limits).age_of(date).await;
-        let mut replies = FuturesUnordered::from_iter(servers.iter().map(ask));
-        let (mut ages, mut failure) = (Vec::new(), None);
-        while ages.len() <= faults
-            && let Some(reply) = replies.next().await
-        {
-            match reply {
-                Ok(Some(age)) if age <= most => return Ok(age),
-                Ok(age) => ages.push(age),
-                Err(error) => failure = Some(error),
-            }
-        }
-        if let Some(error) = failure.filter(|_| ages.is_empty()) {
-            return Err(error).context("its age is unknown, since no server told the network's time");
-        }
-        let least = ages.into_iter().flatten().min();
-        least.context("its age is unknown, since most servers have restarted or had their clocks set back after it")
-    })
-}
-
 /// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.
 fn date(answer: &Warrant, lines: &mut Lines, trust: &SignatureCache) -> Result<Timestamp> {
     if answer.as_of == answer.header.header().height {
@@ -249,6 +196,7 @@ fn date(answer: &Warrant, lines: &mut Lines, trust: &SignatureCache) -> Result<T
     };
     let reply = Reply::decode_saved(&bytes)?;
     let header = certify(&reply, trust)?;
+    ensure!(header.history() == answer.header.history(), "the proof of its date is of another history");
     let past = troth_verify::past_header(answer.as_of, &header, &catalogue(&reply, trust)?, reply.proofs)?;
     Ok(past.into_inner().context("the proof of its date is of an earlier height")?.time)
 }
@@ -285,12 +233,15 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &SignatureCache) -> Result<Accepte
 /// Each reply carries the proofs of epochs from the founding on. They must agree with those of `network.json` and of the
 /// file's other replies, and the certificate is checked even if its header is known.
 fn certify(reply: &Reply, signature_cache: &SignatureCache) -> Result<CertifiedHeader> {
-    let proofs = EpochProof::decode_all(reply.epochs)?;
-    if let Some(rival) = signature_cache.trust().rival(&proofs, 0)? {
+    follow(&EpochProof::decode_all(reply.epochs)?, signature_cache)?;
+    Ok(signature_cache.trust().certify(reply.header.clone(), reply.certificate)?)
+}
+
+fn follow(proofs: &[EpochProof], signature_cache: &SignatureCache) -> Result<()> {
+    if let Some(rival) = signature_cache.trust().rival(proofs, 0)? {
         bail!("it rests on another end of epoch {} than the one that is known", rival.header().epoch);
     }
-    signature_cache.follow(&proofs)?;
-    Ok(signature_cache.trust().certify(reply.header.clone(), reply.certificate)?)
+    Ok(signature_cache.follow(proofs)?)
 }
 
 fn catalogue(reply: &Reply, trust: &SignatureCache) -> Result<Catalogue> {

@@ -169,11 +169,7 @@ impl Runner {
 
     /// A transaction stays outstanding until its proven outcome has been printed, so that no crash can lose that.
     pub fn print(&self, report: Report, style: Style) -> io::Result<()> {
-        let settled = match &report {
-            Report::Included { receipt, .. } => Some(receipt.id),
-            Report::Expired { id } => Some(*id),
-            _ => None,
-        };
+        let settled = report.settled();
         report.print(self.format, style)?;
         settled.into_iter().for_each(|id| self.light_client.forget(id));
         Ok(())
@@ -252,12 +248,15 @@ impl Runner {
         Ok(if has_columns { Report::Verified { sheet, warrant, saved: None } } else { Report::Ok })
     }
 
-    fn write(&mut self, plan: Arc<WritePlan>) -> Report {
+    fn write(&mut self, mut plan: Arc<WritePlan>) -> Report {
         if self.key.is_none() {
             return Report::invalid(NO_KEY);
         }
         let report = match self.wait(self.light_client.resolve(&plan)) {
-            Some(Ok(intent)) => self.commit(intent),
+            Some(Ok(intent)) => {
+                plan.follow(&self.catalogue(), intent.computed_insert.clone());
+                self.commit(intent)
+            }
             Some(Err(Unsent::Unanswered(Error::Answer(error)))) => Report::invalid(error),
             Some(Err(Unsent::Unanswered(error))) => error.into(),
             Some(Err(invalid)) => Report::invalid(invalid),

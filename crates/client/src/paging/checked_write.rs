@@ -9,11 +9,11 @@ use std::{
     sync::{Arc, OnceLock},
 };
 use troth_model::{Catalogue, Datum, Reads, Statement};
-use troth_sql::{Effects, Heading, Plan, WriteCheck, WritePlan, Writer};
+use troth_sql::{Effects, Heading, Meaning, Plan, WriteCheck, WritePlan, Writer};
 use troth_verify::AnswerError;
 
 /// What a failed check has read. Its [`PagedQuery`] does not come back to the transaction, so this is shared between them.
-pub(crate) type FailedReads = Arc<OnceLock<Reads>>;
+pub(crate) type FailedReads = Arc<OnceLock<(Reads, Meaning)>>;
 
 /// What the check of a transaction's next write starts from.
 #[derive(Debug)]
@@ -72,7 +72,11 @@ impl PagedQuery {
         catalogue: &Catalogue,
     ) -> Result<Self, Effects> {
         let mut check = setup.check(statements);
-        let first = match check.next(catalogue, None).expect("a check does not fail before its first reply") {
+        // `expect` would add the debug format of every reason to what a browser downloads.
+        let Ok(first) = check.next(catalogue, None) else {
+            unreachable!("a check does not fail before its first reply")
+        };
+        let first = match first {
             Some(first) => first,
             None if needs_height => WriteCheck::empty_query(catalogue),
             None => return Err(check.into_effects().expect("it has passed")),
@@ -125,8 +129,12 @@ impl PagedQuery {
             }
             Err(violation) => {
                 let planned = checked.planned.iter().filter_map(|planned| planned.answer.answer.reads());
-                let ranges = planned.flat_map(|reads| reads.ranges).chain(violation.ranges).collect();
-                _ = checked.setup.failed_reads.set(Reads { height: warrant.as_of, ranges });
+                // The rows that an INSERT has selected are as much a cause of the error as those that they collide with.
+                let selected = checked.planned.iter().flat_map(|planned| planned.write.ranges.clone());
+                let ranges = selected.chain(planned.flat_map(|reads| reads.ranges)).chain(violation.ranges).collect();
+                let mut meaning = checked.planned.as_ref().map_or(Meaning::EMPTY, |it| it.write.plan.meaning.clone());
+                (meaning.history, meaning.planned_at) = (self.history, None);
+                _ = checked.setup.failed_reads.set((Reads { height: warrant.as_of, ranges }, meaning));
                 return Err(AnswerError::Violation(violation.reason));
             }
         }

@@ -1,12 +1,12 @@
-//! Holds a statement to the catalogue that its first reply proves. Every front end relies on this one check.
+//! Holds a statement to the catalogue and the history of its first reply. Every front end relies on this one check.
 
 use super::PagedQuery;
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Condition, Height, JobStatus, Moment, Range, Statement,
+    Catalogue, Condition, EpochProof, Hash, Height, JobStatus, Moment, Range, Restart, Statement,
     system::{jobs, proposals},
 };
-use troth_sql::{Command, Heading};
+use troth_sql::{Command, Heading, Meaning, Plan};
 use troth_verify::{AnswerBudget, AnswerError, Unforeseen};
 
 impl PagedQuery {
@@ -21,10 +21,35 @@ impl PagedQuery {
 
     /// For a statement of a transaction whose `writes` cannot be planned again. It fails if validators would abort them, and so
     /// neither shows nor checks rows that they were not meant for.
-    pub(crate) fn after_plan(self, planned_at: Option<Height>, writes: &[Statement]) -> Self {
+    pub(crate) fn after_plan(self, earlier: &Meaning, writes: &[Statement]) -> Self {
         let mut tables = Vec::from_iter(writes.iter().flat_map(Statement::tables));
         tables.dedup();
-        Self { planned: planned_at.map(|height| (height, tables)), ..self }
+        Self { planned: earlier.planned_at.map(|height| (height, tables)), history: earlier.history, ..self }
+    }
+
+    /// For a statement whose height or values come from the history with this `name`. It fails in any other.
+    #[must_use]
+    pub fn in_history(self, name: Hash) -> Self {
+        Self { history: Some(name), ..self }
+    }
+
+    /// Fails if it has begun in another history than that with this `name`, which `proofs` lead to.
+    pub(super) fn hold_to_history(&mut self, name: Hash, proofs: &[EpochProof]) -> Result<(), AnswerError> {
+        if *self.history.get_or_insert(name) == name {
+            return Ok(());
+        }
+        Err(AnswerError::Restarted(Restart::among(proofs).unwrap_or(Restart { history: name, from: Height(0) })))
+    }
+
+    /// What it has been made under so far. A reply may have it planned again.
+    pub(crate) fn meaning(&self) -> Meaning {
+        let query = self.shared.answer.whole_plan();
+        let mut meaning = self.write.as_ref().map_or(&query.meaning, |write| &write.plan.meaning).clone();
+        meaning.history = self.history;
+        if self.write.is_none() {
+            note_past(&mut meaning, query, self.lowest_header);
+        }
+        meaning
     }
 
     /// It stays a function so that crates/wasm/deferred.txt can name it.
@@ -36,8 +61,10 @@ impl PagedQuery {
     }
 
     /// Starts again if the plan was made by another catalogue. No page may have been shared yet.
-    pub(super) fn follow_catalogue(&mut self, catalogue: &Catalogue) -> Result<(), AnswerError> {
-        let Some(Self { shared, write, .. }) = self.replanned(catalogue)? else { return Ok(()) };
+    ///
+    /// Returns whether it has become a write that must reserve ids before it takes a reply.
+    pub(super) fn follow_catalogue(&mut self, catalogue: &Catalogue) -> Result<bool, AnswerError> {
+        let Some(Self { shared, write, .. }) = self.replanned(catalogue)? else { return Ok(false) };
         let mut shared = Arc::unwrap_or_clone(shared);
         let budget = AnswerBudget { proof_bytes: self.shared.answer.budget().proof_bytes, ..shared.answer.budget() };
         shared.answer = shared.answer.within(budget);
@@ -45,18 +72,14 @@ impl PagedQuery {
         while let Some((owner, _)) = self.attempts.pop() {
             self.shares.evict(owner);
         }
-        Ok(())
+        Ok(self.write.is_some() && self.wanted_ids().is_some())
     }
 
     /// The same statement under `catalogue`, before its first reply. It is `None` if the present plan stands.
     fn replanned(&self, catalogue: &Catalogue) -> Result<Option<Self>, AnswerError> {
-        let height = match self.shared.answer.next_query().map(|query| query.as_of) {
-            Some(Moment::Height(height)) => Some(height),
-            _ => None,
-        };
         let fresh = match self.write {
             Some(_) => self.replanned_write(catalogue),
-            None => self.replanned_query(height, catalogue),
+            None => self.replanned_query(catalogue),
         };
         let fresh = match fresh {
             Ok(Some(fresh)) if self.has_fixed_columns && !are_alike(self.columns(), fresh.columns(), catalogue) => {
@@ -67,7 +90,7 @@ impl PagedQuery {
         if fresh.is_err() && self.has_committed() { Ok(None) } else { fresh }
     }
 
-    fn replanned_query(&self, height: Option<Height>, catalogue: &Catalogue) -> Result<Option<Self>, AnswerError> {
+    fn replanned_query(&self, catalogue: &Catalogue) -> Result<Option<Self>, AnswerError> {
         let provenance = self.shared.answer.whole_plan().provenance.as_ref();
         let fresh = match provenance.and_then(|provenance| provenance.replanned(catalogue)) {
             None => return Ok(None),
@@ -77,8 +100,8 @@ impl PagedQuery {
             Some(Ok(_)) => unreachable!("the text alone decides which kind of command it is"),
         };
         Ok(Some(match &self.earlier_writes {
-            Some(writes) => fresh.in_transaction(height, writes, catalogue)?,
-            None => height.into_iter().fold(fresh, Self::pinned_at),
+            Some(writes) => fresh.in_transaction(self.pin, writes, catalogue)?,
+            None => self.pin.into_iter().fold(fresh, Self::pinned_at),
         }))
     }
 
@@ -108,6 +131,12 @@ impl PagedQuery {
         }
         ranges
     }
+}
+
+/// Notes the tables of `query` if that is about the past, and was proven under a `header` of this height.
+pub(super) fn note_past(meaning: &mut Meaning, query: &Plan, header: Height) {
+    let sources = query.sources.iter().filter(|_| query.as_of != Moment::Now && header < Height(u64::MAX));
+    sources.for_each(|source| meaning.note_past_of(source.scan.table, header));
 }
 
 /// Whether the columns differ at most in the labels that their enumerations have gained.

@@ -17,7 +17,7 @@ use tokio::{
 use troth_client::{LightClient, Limits};
 use troth_model::{Genesis, Height, PublicKey, SecretKey};
 use troth_node::{
-    Error as NodeError, Server, Service,
+    Error as NodeError, Server, Service, Step, VoteRecord,
     announcer::{self, Advertised},
     history::FinalBlock,
 };
@@ -53,6 +53,11 @@ pub struct Operator<'a> {
 }
 
 impl Operator<'_> {
+    /// Whether it is a candidate whose genuine record shows that it has never voted, and so has lost nothing.
+    pub fn is_newcomer(&self) -> bool {
+        self.candidate.is_some_and(|voted| voted.lock().vote_record() == VoteRecord::Last(Step::default()))
+    }
+
     /// Keeps the server's row in `troth_servers` up to date, for as long as `runtime` runs.
     pub fn announce(&self, runtime: &Runtime, service: &Service, advertised: Advertised) {
         let (service, key) = (service.clone(), self.key.clone());
@@ -220,7 +225,8 @@ pub async fn has_begun(roster: &Roster, epoch: u64) {
 }
 
 /// Deletes the key of a validator that has left, once this server has executed a block of a later epoch that was certified since
-/// its start. Only that shows that the running network does without the key. It then returns [`NodeError::Retired`].
+/// its start. Only that shows that the running network does without the key. Retired keys could have made such a block, so no address
+/// may prove a rival either. It then returns [`NodeError::Retired`].
 pub async fn retire(
     dir: &Path,
     operator: Option<&Operator<'_>>,
@@ -237,6 +243,13 @@ pub async fn retire(
         let is_left_out = config.is_some_and(|config| !config.committee.0.contains(&key));
         if is_left_out && epoch == roster.trust().epoch() && roster.last_epoch_of(key).is_some_and(|last| last < epoch)
         {
+            if let Err(failure) = roster.confirm().await {
+                tracing::error!("this server seems to have left the committee, but keeps its key: {failure}");
+                sleep(EXPLAIN_EVERY).await;
+                continue;
+            } else if epoch < roster.trust().epoch() {
+                continue;
+            }
             retired_key::delete(dir, key)?;
             tracing::info!("this server has left the committee, and serves as a mirror until it is stopped");
             return Err(NodeError::Retired(epoch).into());

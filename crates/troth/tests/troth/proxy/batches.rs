@@ -37,3 +37,23 @@ fn a_write_that_is_too_large_goes_in_batches_and_resumes_where_it_stopped() {
         serde_json::json!([[3000]])
     );
 }
+
+#[test]
+fn a_lone_write_does_not_count_the_rows_of_a_cascade_that_the_proxy_had_not_heard_of() {
+    let site = super::site_on("CREATE TABLE tree (id INT PRIMARY KEY, parent INT)");
+    let proxy = Proxy::start(&site, &KEY);
+    proxy.psql("INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2), (4, 1)").ok();
+    crate::governance::pass(&site, "ALTER TABLE tree ADD FOREIGN KEY (parent) REFERENCES tree ON DELETE CASCADE");
+    assert_eq!(crate::jobs::run_jobs(&site).code, 0);
+    assert_eq!(proxy.psql("DELETE FROM tree WHERE id <= 2").ok(), "DELETE 2\n");
+    assert_eq!(proxy.psql("SELECT count(*) FROM tree").ok(), "0\n");
+}
+
+#[test]
+fn a_write_that_is_too_long_to_count_does_not_accuse_the_servers() {
+    let site = super::site_on("CREATE TABLE lines (fund INT, line INT, PRIMARY KEY (fund, line))");
+    let pairs = Vec::from_iter((0..900).map(|n| format!("({n}, {})", n % 50))).join(", ");
+    let delete = format!("BEGIN; DELETE FROM lines WHERE (fund, line) IN ({pairs}); COMMIT");
+    let said = Proxy::start(&site, &KEY).psql(&delete).err;
+    assert!(said.contains("54000") && said.contains("several statements"), "{said}");
+}
