@@ -27,4 +27,4 @@ state: partly fixed
 
 **Not built.** A snapshot would take such a machine 25 s or more (*computed*), and leave it behind again. Slowing the chain below `work_per_s` would hand that power to any liar. Lowering all other threads needs no permission, but would make every healthy server give way to its neighbours.
 
-**What is left.** The priority gains nothing without the permission, or against a quota or another control group. `a_restarted_server_with_no_time_to_spare_draws_level` is expected to fail.
+**What is left.** The priority gains nothing without the permission, or against a quota or another control group. A server [sheds its own clients](../2027-01-10-a-shortage-that-fed-itself.md#blocks-come-first-sooner) in any case, but cannot shed its neighbours. `a_restarted_server_with_no_time_to_spare_draws_level` is expected to fail.

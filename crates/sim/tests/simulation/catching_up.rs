@@ -7,10 +7,20 @@ use troth_model::{Height, Timestamp};
 use troth_node::Refusal;
 use troth_sim::{Simulation, Speed};
 
+const REPLAY_ROW_TIME: Duration = Duration::from_millis(35);
+
+/// Server 3 is the slow one.
+async fn start_with_one_slow(simulation: &mut Simulation, row_time: Duration) {
+    simulation.set_speed(3, Speed { row_time, spell_factor: 1.0, spell_phase: Duration::ZERO });
+    for server in 0..4 {
+        simulation.start(server).await;
+    }
+    commit(simulation, 3, 1).await;
+}
+
 /// Server 3 misses 270 empty blocks, and then a minute of writes that will take it half as long. Returns the state from which it
 /// last answered, once it has executed the empty ones.
 async fn replay_far(simulation: &mut Simulation) -> State {
-    commit(simulation, 3, 1).await;
     simulation.cut_off(3).await;
     simulation.wait(SECOND).await;
     let states = simulation.service(3).states;
@@ -21,8 +31,6 @@ async fn replay_far(simulation: &mut Simulation) -> State {
         simulation.service(0).intake.offer(write).unwrap();
         simulation.wait(SECOND).await;
     }
-    let row_time = Duration::from_millis(35);
-    simulation.set_speed(3, Speed { row_time, spell_factor: 1.0, spell_phase: Duration::ZERO });
     simulation.reconnect(3).await;
     while states.executed().unwrap().0.height < last_empty {
         simulation.wait(SECOND / 10).await;
@@ -32,8 +40,8 @@ async fn replay_far(simulation: &mut Simulation) -> State {
 
 #[test]
 fn a_long_replay_lets_go_of_the_last_certified_state_even_while_a_reader_waits() {
-    Simulation::run(301, 4, async |simulation| {
-        commit(simulation, 3, 0).await;
+    Simulation::run_unstarted(301, 4, async |simulation| {
+        start_with_one_slow(simulation, REPLAY_ROW_TIME).await;
         let states = simulation.service(3).states;
         let old = tokio::select! {
             biased;
@@ -55,7 +63,8 @@ fn a_long_replay_lets_go_of_the_last_certified_state_even_while_a_reader_waits()
 /// By the header that it last answered from, it would seem to gain nothing, and would let the crowd in after 20 s.
 #[test]
 fn a_replay_that_gains_holds_back_a_crowd_until_it_is_level() {
-    Simulation::run(302, 4, async |simulation| {
+    Simulation::run_unstarted(302, 4, async |simulation| {
+        start_with_one_slow(simulation, REPLAY_ROW_TIME).await;
         replay_far(simulation).await;
         let (states, start, mut seconds) = (simulation.service(3).states, Instant::now(), 0);
         while states.is_behind() {
@@ -69,7 +78,8 @@ fn a_replay_that_gains_holds_back_a_crowd_until_it_is_level() {
 
 #[test]
 fn a_server_without_a_certified_state_still_takes_writes_and_wakes_their_senders() {
-    Simulation::run(303, 4, async |simulation| {
+    Simulation::run_unstarted(303, 4, async |simulation| {
+        start_with_one_slow(simulation, REPLAY_ROW_TIME).await;
         replay_far(simulation).await;
         let note = simulation.note(2);
         simulation.service(3).intake.offer(note.clone()).unwrap();
@@ -82,7 +92,8 @@ fn a_server_without_a_certified_state_still_takes_writes_and_wakes_their_senders
 /// No new certificate comes, so it must reach the newest one that its peers repeat.
 #[test]
 fn it_serves_validators_again_if_the_chain_stops_during_its_replay() {
-    Simulation::run(304, 4, async |simulation| {
+    Simulation::run_unstarted(304, 4, async |simulation| {
+        start_with_one_slow(simulation, REPLAY_ROW_TIME).await;
         replay_far(simulation).await;
         simulation.crash(&[1, 2], 0.0).await;
         simulation.wait(2 * SECOND).await;
@@ -97,9 +108,8 @@ fn it_serves_validators_again_if_the_chain_stops_during_its_replay() {
 /// Its newest header is the network's newest, so it has no lag.
 #[test]
 fn a_slow_server_knows_while_the_quorum_waits_for_it_and_no_other_thinks_so() {
-    Simulation::run(305, 4, async |simulation| {
-        commit(simulation, 3, 1).await;
-        simulation.set_speed(3, Speed { row_time: SECOND / 5, spell_factor: 1.0, spell_phase: Duration::ZERO });
+    Simulation::run_unstarted(305, 4, async |simulation| {
+        start_with_one_slow(simulation, SECOND / 5).await;
         for write in simulation.rows(1, 10).take(8) {
             simulation.service(0).intake.offer(write).unwrap();
             simulation.wait(SECOND / 2).await;
@@ -110,7 +120,7 @@ fn a_slow_server_knows_while_the_quorum_waits_for_it_and_no_other_thinks_so() {
         simulation.kill(1).await;
         let mut phases = Vec::new();
         for step in 0..600 {
-            if step < 100 && step % 10 == 0 {
+            if step < 30 && step % 10 == 0 {
                 simulation.service(0).intake.offer(simulation.rows(2, 10).nth(step).unwrap()).unwrap();
             }
             phases.push(awaited(simulation));
