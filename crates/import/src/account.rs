@@ -3,7 +3,7 @@
 //! Such a row is *foreign*. It may be another account's, or this one's all the same: from an earlier or a colleague's
 //! mapping, typed by staff, or erased. If it may be a line that is about to be added, only the user can tell.
 //! The table itself remembers the answer `new`, since the account then has a row beside an older one just like it. Two
-//! equal gifts of one account can look the same, so the bank's balances must confirm such a pair if it has any.
+//! equal gifts of one account can look the same, so the bank's balances or the home must confirm such a pair.
 
 use super::{
     Import,
@@ -14,13 +14,12 @@ use super::{
     questions::describe,
     reconcile::Findings,
     snapshot::{RowVersion, Snapshot, end_of},
-    source::Source,
 };
 use crate::reader::meaning::{self, Fingerprint};
 use anyhow::{Result, bail};
 use itertools::Itertools;
 use std::collections::{HashMap, HashSet};
-use troth_model::{Condition, Height};
+use troth_model::{Condition, Height, Value};
 
 /// The account's earlier rows are sought so many days before a statement, in turn.
 const DAYS_BACK: [i64; 2] = [35, 400];
@@ -40,6 +39,16 @@ pub struct Doubts<'a> {
     pub proven: HashSet<Fingerprint>,
     /// The rows that may be the account's. So may any other that was written with one of them.
     pub suspects: Vec<&'a Foreign>,
+    has_earlier_rows: bool,
+}
+
+/// The account's rows that were added beside foreign ones of their days and amounts.
+#[derive(Default)]
+struct Precedent {
+    /// `None` if there is none, or else whether some such pair agrees in its other values too.
+    strength: Option<bool>,
+    /// What the foreign rows that agree hold apart from their times, such as a fee that both accounts pay each month.
+    shared: HashSet<Fingerprint>,
 }
 
 impl Foreign {
@@ -56,7 +65,8 @@ impl Import<'_> {
         findings: &'a Findings,
         baseline: i128,
     ) -> Result<Doubts<'a>> {
-        let mut doubts = Doubts { period, findings, proven: HashSet::new(), suspects: Vec::new() };
+        let has_earlier_rows = !findings.foreign.is_empty() && self.has_earlier_rows(snapshot, period).await?;
+        let mut doubts = Doubts { period, findings, proven: HashSet::new(), suspects: Vec::new(), has_earlier_rows };
         if findings.foreign.is_empty() {
             return Ok(doubts);
         }
@@ -74,11 +84,11 @@ impl Import<'_> {
         let is_new_account = period.days.is_some()
             && writes.iter().flat_map(|(_, rows)| rows).any(|it| is_old(it))
             && findings.oldest_own.is_none_or(|since| since > baseline)
-            && !self.has_earlier_rows(snapshot, period).await?;
+            && !has_earlier_rows;
         let strongest = writes.iter().flat_map(|(_, rows)| rows).filter_map(|it| Some(it.line?.1)).max();
         let precedent = match strongest {
             Some(sought) => self.precedent(snapshot, period, sought).await?,
-            None => None,
+            None => Precedent::default(),
         };
         let last_day = findings.days.iter().rfind(|(_, day)| day.has_rows).map(|(day, _)| *day);
         let is_routine = |it: &Foreign| {
@@ -87,9 +97,9 @@ impl Import<'_> {
         };
         for (_, rows) in writes {
             let is_unexplained = rows.iter().all(|it| is_erased(it) || is_loaded(it));
-            let is_copy = is_copy(period, &rows);
+            let is_copy = is_copy(period, &rows, &precedent);
             let is_suspect = |it: &&Foreign| {
-                it.line.is_some_and(|(_, is_equal)| is_copy || precedent < Some(is_equal) || !is_routine(it))
+                it.line.is_some_and(|(_, is_equal)| is_copy || precedent.strength < Some(is_equal) || !is_routine(it))
                     || is_new_account && is_old(it)
                     || period.is_of_earlier_mapping(&it.stored.version.row)
                     || is_unexplained && is_erased(it)
@@ -114,7 +124,7 @@ impl Import<'_> {
         Ok(keys)
     }
 
-    async fn has_earlier_rows(&self, snapshot: Snapshot<'_>, period: &Period<'_>) -> Result<bool> {
+    pub async fn has_earlier_rows(&self, snapshot: Snapshot<'_>, period: &Period<'_>) -> Result<bool> {
         let mut has_own = false;
         for (days, back) in period.days.iter().cartesian_product(DAYS_BACK) {
             let visit = |version: RowVersion| {
@@ -130,17 +140,20 @@ impl Import<'_> {
         Ok(has_own)
     }
 
-    /// If the account has a row that was added beside a foreign one of its day and amount, says whether some such pair
-    /// agrees in its other values too. It stops at the first that is as strong as the one `sought`.
-    async fn precedent(&self, snapshot: Snapshot<'_>, period: &Period<'_>, sought: bool) -> Result<Option<bool>> {
-        let (likeness, mut found) = (Likeness::new(period), None);
-        let Source { figures, .. } = period.source;
-        let movement = figures.movement.as_ref().filter(|_| period.source.is_statement() && !figures.has_other_lines);
-        let closings = movement.map(|_| Closings::read(self.home, self.destination(), period)).transpose()?;
+    /// It looks no further back once it has a pair that is as strong as the one `sought`.
+    async fn precedent(&self, snapshot: Snapshot<'_>, period: &Period<'_>, sought: bool) -> Result<Precedent> {
+        let (likeness, mut found) = (Likeness::new(period), Precedent::default());
+        let closings = period.source.is_statement().then(|| Closings::read(self.home, self.destination(), period));
+        // They are needed only by a home that has not been told itself.
+        let closings = closings.transpose()?.filter(|closings| !closings.has_neighbour);
+        let movement = period.source.figures.movement.as_ref();
+        if closings.is_some() && movement.is_none() {
+            return Ok(found);
+        }
         for back in DAYS_BACK {
             let days = period.days.as_ref().map(|days| days.start() - back..=*days.end());
             let period = Period { days, ..period.clone() };
-            let rows = self.rows_of(snapshot, &period.with_any_constants()).await?;
+            let rows = self.rows_of(snapshot, &period.with_other_mappings()).await?;
             let mut sets = HashMap::<_, [Vec<RowVersion>; 2]>::new();
             // For each day, the part of the bank's change that the account's own rows leave unexplained.
             let mut unexplained = HashMap::new();
@@ -163,12 +176,11 @@ impl Import<'_> {
             for (own, foreign) in
                 sets.values().flat_map(|[foreign, own]| own.iter().cartesian_product(foreign.iter().take(TRIES_MAX)))
             {
-                found = found.max(likeness.of(&foreign.row, &own.row).filter(|_| foreign.since < own.since));
-                if found >= Some(sought) {
-                    return Ok(found);
-                }
+                let strength = (foreign.since < own.since).then(|| likeness.of(&foreign.row, &own.row)).flatten();
+                found.strength = found.strength.max(strength);
+                found.shared.extend((strength == Some(true)).then(|| period.undated_meaning(&foreign.row)));
             }
-            if period.days.is_none() {
+            if found.strength >= Some(sought) || period.days.is_none() {
                 break;
             }
         }
@@ -177,10 +189,14 @@ impl Import<'_> {
 }
 
 /// Whether most of the rows that one transaction wrote in the file's days are lines of it, and not all of one kind.
-fn is_copy(Period { table, source, .. }: &Period, rows: &[&Foreign]) -> bool {
+/// It is another account's all the same if it has further rows, and the two accounts have shared all those lines before.
+fn is_copy(period: &Period, rows: &[&Foreign], precedent: &Precedent) -> bool {
+    let Period { table, source, .. } = *period;
     let equal = Vec::from_iter(rows.iter().filter(|it| it.line.is_some_and(|(_, is_equal)| is_equal)));
     let mut kinds = equal.iter().map(|it| meaning::of_row(table, &source.compared_places, &it.stored.version.row));
-    2 * equal.len() > rows.len() && !kinds.all_equal()
+    let is_shared = |it: &&&Foreign| precedent.shared.contains(&period.undated_meaning(&it.stored.version.row));
+    let is_neighbours = rows.iter().any(|it| it.line.is_none()) && equal.iter().all(is_shared);
+    2 * equal.len() > rows.len() && !kinds.all_equal() && !is_neighbours
 }
 
 impl Doubts<'_> {
@@ -208,12 +224,17 @@ impl Doubts<'_> {
         if writes.is_empty() {
             writes.extend(foreign.iter().filter(|it| it.line.is_some()).map(Foreign::since));
         }
-        // If the answer is about an earlier mapping, it covers all that came before the present one.
+        // If the answer is about an earlier mapping, it covers all that came before the present one. If the present one has
+        // written earlier days, it may be about a gift that staff have entered, and covers only the rows with the label.
+        let is_of_mapping = |row: &[Value]| {
+            self.period.may_have_constants(row)
+                && (writes.is_empty() || !self.has_earlier_rows || self.period.has_label(row))
+        };
         let is_earlier = |since: &i128| oldest_own.is_none_or(|own| *since < own);
         let covers_earlier = writes.is_empty() || writes.iter().any(is_earlier);
         let is_covered = |it: &&Foreign| {
             writes.contains(&it.since())
-                || covers_earlier && is_earlier(&it.since()) && self.period.may_have_constants(&it.stored.version.row)
+                || covers_earlier && is_earlier(&it.since()) && is_of_mapping(&it.stored.version.row)
         };
         let covered = foreign.iter().filter(is_covered).filter(|it| it.since() > after);
         covered.map(|it| it.stored.key(self.period.table)).collect()

@@ -17,12 +17,15 @@ use std::{
 use troth_model::Height;
 
 const VERSION_1: &[u8] = b"troth import balances 1\n";
+const NEIGHBOUR_VERSION_1: &[u8] = b"troth import neighbour 1\n";
 
 pub struct Closings {
     path: PathBuf,
     by_day: BTreeMap<i64, Closing>,
     /// Whether the present statement has all of its first day.
     pub begins_with_day: bool,
+    /// Whether this home has been told that another account writes rows like this one's.
+    pub has_neighbour: bool,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -47,7 +50,9 @@ impl Closings {
         let label = period.source.formula.as_ref().map(|formula| &formula.label);
         let name = hex::encode(fingerprint(&(destination, label, &period.constants)));
         let path = home.join(name).with_extension("balances");
-        Ok(Self { by_day: record::load(&path, VERSION_1)?.unwrap_or_default(), path, begins_with_day: true })
+        let by_day = record::load(&path, VERSION_1)?.unwrap_or_default();
+        let has_neighbour = record::load(&path.with_extension("neighbour"), NEIGHBOUR_VERSION_1)?.unwrap_or_default();
+        Ok(Self { by_day, path, begins_with_day: true, has_neighbour })
     }
 
     /// `None` if the last known day had no balance.
@@ -82,6 +87,9 @@ impl Closings {
             None => vec![(*days.start(), None), (*days.end(), None)],
         };
         self.by_day.extend(balances.into_iter().map(|(day, balance)| (day, Closing { balance, seen_at })));
+        if self.has_neighbour {
+            record::store(&self.path.with_extension("neighbour"), NEIGHBOUR_VERSION_1, &true)?;
+        }
         record::store(&self.path, VERSION_1, &self.by_day)
     }
 }

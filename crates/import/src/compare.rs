@@ -15,10 +15,7 @@ use super::{
     source::{Line, Source},
     withdrawal::Reversals,
 };
-use crate::reader::{
-    self,
-    meaning::{self, Fingerprint},
-};
+use crate::reader::{self, meaning::Fingerprint};
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use std::collections::{HashMap, HashSet};
@@ -73,7 +70,7 @@ impl Import<'_> {
             None => Opening::Unknown,
         };
         let split_day = match (opening, &period.days) {
-            (Opening::WithinDay(end), Some(days)) => Some((*days.start(), end)),
+            (Opening::WithinDay(morning), Some(days)) => Some((*days.start(), morning)),
             _ => None,
         };
         let mut terms = Terms {
@@ -117,13 +114,20 @@ impl Import<'_> {
             left.iter().any(|it| first_day.is_none() || source.day_of(self.table, &it.version.row) != first_day)
         });
         let begins_with_day = split_day.is_none() && !terms.adds_all && left.is_empty();
-        closings.iter_mut().for_each(|closings| closings.begins_with_day = begins_with_day);
+        if let Some(closings) = &mut closings {
+            closings.begins_with_day = begins_with_day;
+            closings.has_neighbour |= answers.account == Some(Answer::New) && !findings.foreign.is_empty();
+        }
         Ok(Compared { period, lines, findings, opening, closings })
     }
 
-    /// The rows that may be the file's lines. An account may have had other constants under an earlier mapping.
+    /// The rows that may be the file's lines. An account may have had other constants under an earlier mapping. If it has
+    /// no earlier rows under the present ones, even its fund may have been another.
     async fn candidates(&self, snapshot: Snapshot<'_>, period: &Period<'_>) -> Result<Run<Stored>> {
         match period.source.by_values() {
+            Some(_) if self.has_earlier_rows(snapshot, period).await? => {
+                self.rows_of(snapshot, &period.with_other_mappings()).await
+            }
             Some(_) => self.rows_of(snapshot, &period.with_any_constants()).await,
             None => self.rows_of(snapshot, period).await,
         }
@@ -185,13 +189,12 @@ impl Import<'_> {
         };
         let earlier = Period { days: Some(day - MOVED_DAYS_MAX..=days.start() - 1), ..period.clone() };
         let rows = self.rows_of(snapshot, &earlier).await?;
-        let places = Vec::from_iter(source.compared_places.iter().copied().filter(|&n| Some(n) != source.time_place));
         let is_own = |it: &Stored| it.state != State::Gone && formula.has_made(&it.version.row);
-        let by_values = |stored: Stored| (meaning::of_row(table, &places, &stored.version.row), stored);
+        let by_values = |stored: Stored| (period.undated_meaning(&stored.version.row), stored);
         let mut rows: HashMap<_, _> = rows.items().filter_ok(is_own).map_ok(by_values).try_collect()?;
         let moved = |line: Line| {
             let row = line.row.ok().filter(|row| source.day_of(table, row) == Some(day))?;
-            Some((line.number, rows.remove(&meaning::of_row(table, &places, &row))?))
+            Some((line.number, rows.remove(&period.undated_meaning(&row))?))
         };
         Ok(lines.items().filter_map_ok(moved).next().transpose()?)
     }

@@ -21,12 +21,17 @@ pub fn is_blank(column: &Column, value: &Value) -> bool {
     [&Value::Null, &column.default, &"".into()].contains(&value)
 }
 
+/// Whether every mapping must fill the column.
+pub fn is_required(column: &Column) -> bool {
+    !column.nullable && column.default == Value::Null
+}
+
 impl<'a> Likeness<'a> {
     pub fn new(period: &'a Period<'a>) -> Self {
         let Period { table, source, .. } = *period;
         let is_kind = |place: &usize| {
             let column = &table.declared()[*place];
-            matches!(column.kind, Type::Enum { .. }) && !column.nullable && column.default == Value::Null
+            matches!(column.kind, Type::Enum { .. }) && is_required(column)
         };
         let kinds = source.compared_places.iter().copied().filter(is_kind);
         Self { period, places: kinds.chain(source.amount_place).collect() }

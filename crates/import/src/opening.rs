@@ -26,13 +26,22 @@ const HISTORY_DAYS: i64 = 3660;
 pub enum Opening {
     Unknown,
     Agrees,
-    /// The statement goes on in the middle of its first day, after the rows that had been written by this version.
-    WithinDay(i128),
+    /// The statement goes on in the middle of its first day.
+    WithinDay(Morning),
     Differs {
         opening: Money,
         day: i64,
         closing: Money,
     },
+}
+
+/// The rows of a day that come before a statement.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Morning {
+    /// They had been written by this version.
+    pub end: i128,
+    /// The account's own rows make up its balance, so a row that staff entered as early is of the afternoon.
+    pub is_own: bool,
 }
 
 /// A row that is or may be the account's, as it was first written.
@@ -78,16 +87,23 @@ impl Import<'_> {
         let later = stored.iter().filter(|it| it.is_own && it.day > Some(start)).map(|it| it.since).min();
         let later = later.unwrap_or(i128::MAX);
         stored.retain(|it| it.day == Some(start) && it.since < later);
-        if let Some(seen_at) = closings.seen_at(start, opening).map(end_of).filter(|&seen_at| seen_at < later) {
-            return Ok(Opening::WithinDay(seen_at.min(baseline)));
+        let own = Vec::from_iter(stored.iter().filter(|it| it.is_own).cloned());
+        let remembered = |opening| {
+            let end = closings.seen_at(start, opening).map(end_of).filter(|&seen_at| seen_at < later)?.min(baseline);
+            let explained = own.iter().filter(|it| it.since <= end).map(|it| it.change).sum();
+            let is_own = closings.change_on(start).is_some_and(|(change, _)| Some(change) == explained);
+            Some(Opening::WithinDay(Morning { end, is_own }))
+        };
+        if let Some(fit) = remembered(opening) {
+            return Ok(fit);
         }
         let first_day = match anchor {
             Some(anchor) => anchor.first_day,
-            None if !stored.iter().any(|it| it.is_own) => return Ok(Opening::Unknown),
+            None if own.is_empty() => return Ok(Opening::Unknown),
             None => start - HISTORY_DAYS,
         };
         let earlier = Period { days: Some(first_day..=start - 1), has_undated_line: false, ..period.clone() };
-        let entries = self.entries(&earlier, &self.rows_of(snapshot, &earlier.with_any_constants()).await?)?;
+        let entries = self.entries(&earlier, &self.rows_of(snapshot, &earlier.with_other_mappings()).await?)?;
         let seen_at = anchor.map(|anchor| end_of(anchor.seen_at));
         let is_counted =
             |it: &Entry| anchor.is_some_and(|anchor| it.day <= Some(anchor.day)) && Some(it.since) <= seen_at;
@@ -99,17 +115,20 @@ impl Import<'_> {
             let lost = sum(lost.iter().filter(is_chosen).filter(|it| is_counted(it)))?;
             Some(anchor.map_or(0, |anchor| anchor.balance) + sum(gained.iter().filter(is_chosen))? - lost)
         };
-        let own = Vec::from_iter(stored.iter().filter(|it| it.is_own).cloned());
-        let fit = [(false, &own), (true, &stored)].into_iter().find_map(|(with_foreign, first_day)| {
-            match opening - midnight(with_foreign)? {
-                0 => Some(Opening::Agrees),
-                morning => end_of_morning(first_day, morning).map(Opening::WithinDay),
-            }
-        });
+        let fit = |opening: Money| {
+            [(true, &own), (false, &stored)].into_iter().find_map(|(is_own, first_day)| {
+                match opening - midnight(!is_own)? {
+                    0 => Some(Opening::Agrees),
+                    morning => {
+                        end_of_morning(first_day, morning).map(|end| Opening::WithinDay(Morning { end, is_own }))
+                    }
+                }
+            })
+        };
         let Some(anchor) = anchor else {
-            return Ok(match fit {
+            return Ok(match fit(opening) {
                 // The account may as well have begun at just the sum of that morning.
-                Some(Opening::WithinDay(end)) if self.repeats_all(period, &stored, end)? => Opening::Unknown,
+                Some(Opening::WithinDay(it)) if self.repeats_all(period, &stored, it.end)? => Opening::Unknown,
                 fit => fit.unwrap_or(Opening::Unknown),
             });
         };
@@ -121,7 +140,14 @@ impl Import<'_> {
         let is_certain = lost.is_empty() && !may_be_corrected && gained.iter().all(is_plain);
         let day = gained.iter().filter(|it| it.is_own).filter_map(|it| it.day).fold(anchor.day, i64::max);
         let differs = midnight(false).filter(|_| is_certain).map(|closing| Opening::Differs { opening, day, closing });
-        Ok(fit.or(differs).unwrap_or(Opening::Unknown))
+        let other_fit = figures.other_openings.iter().find_map(|&other| {
+            (other == anchor.balance).then_some(Opening::Agrees).or_else(|| remembered(other)).or_else(|| fit(other))
+        });
+        // The lines that were left out after the last row may have been pending, and be dated anew.
+        let last_day = entries.iter().filter(|it| it.is_own).filter_map(|it| it.day).max();
+        let at_last_row = last_day.filter(|_| figures.has_other_lines).and_then(|day| closings.last_before(day + 1));
+        let resumes = at_last_row.is_some_and(|it| Some(it.day) == last_day && it.balance == opening);
+        Ok(fit(opening).or(other_fit).or(resumes.then_some(Opening::Agrees)).or(differs).unwrap_or(Opening::Unknown))
     }
 
     fn entries(&self, period: &Period, rows: &Run<Stored>) -> Result<Vec<Entry>> {

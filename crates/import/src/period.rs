@@ -1,13 +1,18 @@
 //! The part of the table that a file speaks for: the rows of its days that have its owner and its mapping's constants.
 
 use super::{
-    likeness::is_blank,
+    likeness::{is_blank, is_required},
     overlap::{self, Stored},
     scratch::Run,
+    snapshot::holding_any,
     source::Source,
 };
-use crate::reader::{self, column_at};
+use crate::reader::{
+    self, column_at,
+    meaning::{self, Fingerprint},
+};
 use anyhow::{Result, ensure};
+use itertools::Itertools;
 use std::{collections::BTreeSet, io, ops::RangeInclusive, path::Path};
 use troth_model::{Comparison, Condition, Table, Value};
 
@@ -68,11 +73,18 @@ impl<'a> Period<'a> {
 
     /// Whether another mapping of the account may have written the row, since it has the constants or the label.
     pub fn may_be_own(&self, row: &[Value]) -> bool {
-        self.may_have_constants(row)
-            || self
-                .source
-                .by_values()
-                .is_some_and(|it| it.has_made(row) || it.has_made_with_other_columns(self.table, row))
+        self.may_have_constants(row) || self.has_label(row)
+    }
+
+    pub fn has_label(&self, row: &[Value]) -> bool {
+        self.source.by_values().is_some_and(|it| it.has_made(row) || it.has_made_with_other_columns(self.table, row))
+    }
+
+    /// What a row has in common with those that differ from it only in their times.
+    pub fn undated_meaning(&self, row: &[Value]) -> Fingerprint {
+        let Source { compared_places, time_place, .. } = self.source;
+        let places = Vec::from_iter(compared_places.iter().copied().filter(|&n| Some(n) != *time_place));
+        meaning::of_row(self.table, &places, row)
     }
 
     /// Whether a mapping with this label, but with more or fewer columns, has written the row.
@@ -81,8 +93,26 @@ impl<'a> Period<'a> {
         formula.is_some_and(|it| it.has_made_with_other_columns(self.table, row) && !it.has_made(row))
     }
 
+    /// It has all the owner's rows of its days, which on a shared table may be very many.
     pub fn with_any_constants(&self) -> Self {
         Self { constants: Vec::new(), ..self.clone() }
+    }
+
+    /// It also has the rows of mappings that differ in optional constants, but keeps what an index needs to find the account.
+    pub fn with_other_mappings(&self) -> Self {
+        let columns = self.table.declared();
+        let is_owner = |place: usize| reader::owners(self.table).any(|owner| reader::place(owner) == place);
+        let constants = self.constants.iter().filter(|(place, _)| !is_owner(*place)).cloned();
+        let (required, optional): (Vec<_>, Vec<_>) = constants.partition(|(place, _)| is_required(&columns[*place]));
+        let or_blank = |(place, value): (usize, Value)| {
+            let column = &columns[place];
+            let blanks = [column.nullable.then_some(Value::Null), column.kind.is_text().then(|| "".into())];
+            let values = blanks.into_iter().flatten().chain([value, column.default.clone()]);
+            holding_any(&[column_at(place)], values.unique().map(|value| vec![value]))
+        };
+        let bounds = optional.into_iter().filter(|_| required.is_empty()).map(or_blank);
+        let owner = Condition::And(bounds.chain([self.owner.clone()]).collect());
+        Self { owner, constants: required, ..self.clone() }
     }
 
     /// Selects those of the `rows` that have the owner and the constants.

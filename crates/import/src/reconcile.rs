@@ -8,6 +8,7 @@ use super::{
     account::Foreign,
     keys::Keys,
     likeness::{self, Likeness},
+    opening::Morning,
     overlap::{self, State, Stored},
     period::Period,
     questions::Answer,
@@ -36,8 +37,8 @@ pub const COPIES_MIN: u64 = 3;
 pub struct Terms {
     /// The last before this import began. Later rows may be its own work.
     pub baseline: i128,
-    /// The file goes on within this day, after the account's rows that had been written by this version.
-    pub split_day: Option<(i64, i128)>,
+    /// The file goes on within this day.
+    pub split_day: Option<(i64, Morning)>,
     /// The file has none of the rows of the baseline.
     pub adds_all: bool,
     /// The keys of the rows that are the account's, whatever their ids.
@@ -300,7 +301,9 @@ impl Reconciler<'_> {
                 self.findings.excused.rows.extend((stored.state != State::Gone).then_some(key));
             }
             let is_old = *since <= self.terms.baseline;
-            let is_morning = |(day, end)| source.day_of(table, row) == Some(day) && *since <= end;
+            let is_morning = |(day, morning): (_, Morning)| {
+                source.day_of(table, row) == Some(day) && *since <= morning.end && (is_own || !morning.is_own)
+            };
             if stored.state == State::Gone {
                 self.day(row).has_lost_row |= is_proven;
                 has_withdrawn |= is_proven && !self.terms.split_day.is_some_and(is_morning);

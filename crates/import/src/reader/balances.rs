@@ -22,6 +22,8 @@ use troth_model::{Decimal, Value};
 /// An amount as the file writes it, in billionths.
 pub type Money = i128;
 const PLACES: u8 = 9;
+/// So many of a left-out line's numbers that the mapping does not read are tried for having moved the balance.
+const OTHER_FIGURES_MAX: usize = 4;
 
 static HEADING: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?i)\b(balance|bal|saldo|solde|kontostand|остаток)\b|残高|余额").expect("the pattern is sound")
@@ -35,6 +37,8 @@ pub struct Figures {
     pub has_balances: bool,
     /// The balance before the first day, and after each day.
     pub balances: Option<(Money, BTreeMap<i64, Money>)>,
+    /// What the first may be instead, if lines that are left out at the start have gone another way, or none.
+    pub other_openings: Vec<Money>,
     /// `None` unless the stored rows tell how they have moved the balance.
     pub movement: Option<Movement>,
     /// Whether the balance has also moved by lines that are not imported, or may have in other files.
@@ -58,6 +62,11 @@ pub struct Balances {
     amount: Option<usize>,
     /// The record's field that holds the balance, with its heading.
     column: Option<(usize, String, Numbers)>,
+    /// The other fields that are not stored.
+    unread: Vec<usize>,
+    /// Those of them by which `[except]` chooses, while all rows have one value there, as in a column of accounts.
+    selectors: Vec<(usize, Option<Vec<u8>>)>,
+    has_excepted_entry: bool,
     directions: Vec<Direction>,
     chains: Vec<Chain>,
     /// For each day, how many more lines end at each balance than begin there. Lines in any order leave only the day's
@@ -76,7 +85,7 @@ pub struct Balances {
 #[derive(Default)]
 struct Margin {
     /// The lines that state an opening or a closing balance, with that.
-    stated: Vec<(u64, Money)>,
+    stated: Vec<(u64, Money, Skipped)>,
     /// The sum of the left-out lines that have no balance.
     slack: Money,
 }
@@ -84,6 +93,7 @@ struct Margin {
 /// A way in which the balances follow from the amounts.
 struct Fit<'a> {
     opening: Option<Money>,
+    other_openings: Vec<Money>,
     /// By how much each day has changed the balance.
     changes: BTreeMap<Option<i64>, Money>,
     /// -1 if the balance is a debt.
@@ -115,8 +125,12 @@ impl Balances {
         let directions = Direction::all(&layout.fields);
         let ways = [None].into_iter().chain(directions.iter().map(|it| it.stated).enumerate().map(Some));
         let chain = |(direction, sign, is_newest_first)| Chain::new(is_newest_first, sign, direction);
+        let unread = Vec::from_iter((0..names.len()).filter(|&n| !layout.stores(n) && Some(n) != source));
         Ok(Self {
             amount,
+            selectors: layout.excepting_sources().filter(|n| unread.contains(n)).map(|n| (n, None)).collect(),
+            unread,
+            has_excepted_entry: false,
             column: column.map(|(n, field)| (n, names[n].clone(), layout.fields[field].numbers_under(options))),
             chains: iproduct!(ways, [1, -1], [false, true]).map(chain).collect(),
             directions,
@@ -138,6 +152,8 @@ impl Balances {
         self.days.get_or_insert([day; 2])[1] = day;
         self.has_signs |= amount < 0;
         self.margins[1] = Margin::default();
+        self.selectors
+            .retain_mut(|(n, value)| value.get_or_insert_with(|| record.bytes(*n).into()) == record.bytes(*n));
         let values = Vec::from_iter(self.directions.iter_mut().map(|direction| direction.see(row, amount)));
         let Some((source, _, numbers)) = &mut self.column else { return };
         let balance = numbers.read(record, *source).ok().and_then(|balance| money(balance.number));
@@ -157,13 +173,14 @@ impl Balances {
     /// Takes a line that is not imported.
     pub fn pass_over(&mut self, fields: &[Field], record: &Record, why: Skipped, day: Option<i64>) {
         let (Some(field), Some((source, _, numbers))) = (self.amount, &self.column) else { return };
-        let balance = numbers.clone().read(record, *source).ok().and_then(|balance| money(balance.number));
+        let figure = |source: usize| money(numbers.clone().read(record, source).ok()?.number);
+        let balance = figure(*source);
         let amount = net(fields[field].peek_sides(record));
         let margin = &mut self.margins[usize::from(self.days.is_some())];
         let is_summary = why == Skipped::Totals || why == Skipped::Excepted && totals::has_word_for_total(record);
         let may_be_payment = why == Skipped::Excepted && amount != 0 && Some(amount) != balance;
         if is_summary && totals::states_balance(record) && !may_be_payment {
-            margin.stated.extend(balance.map(|balance| (record.line, balance)));
+            margin.stated.extend(balance.map(|balance| (record.line, balance, why)));
         }
         let trust = match why {
             Skipped::Totals => return,
@@ -173,10 +190,15 @@ impl Balances {
             Skipped::Excepted => Trust::Binding,
             Skipped::Unwanted => Trust::Optional,
         };
+        self.has_excepted_entry |= trust == Trust::Binding;
+        // With an amount and no balance, nothing would bear out another figure.
+        let unread = self.unread.iter().filter(|&&n| n < record.len() && (balance.is_some() || amount == 0));
+        let others = unread.filter(|_| !is_summary).filter_map(|&n| figure(n)).filter(|&other| other != 0);
+        let others = Vec::from_iter(others.take(OTHER_FIGURES_MAX));
         margin.slack += if balance.is_none() && !is_summary { amount } else { 0 };
         let day = day.or(self.days.and_then(|[_, last]| last));
         let entry = Entry { line: record.line, day, amount, balance };
-        self.chains.iter_mut().for_each(|chain| chain.pass_over(entry, trust));
+        self.chains.iter_mut().for_each(|chain| chain.pass_over(entry, &others, trust));
     }
 
     /// The opening balance, if each day's lines lead in some order from the day before's closing to their own.
@@ -214,19 +236,22 @@ impl Balances {
         // If the rows fit in the order of the file, any fault is in the lines around them.
         let is_in_order = chains.clone().any(Chain::is_whole);
         let ends = chains.filter(|chain| chain.is_whole() || !is_in_order).map(|chain| -> Result<Fit, u64> {
-            let reading = chain.end(!self.margins[usize::from(!chain.is_newest_first)].stated.is_empty())?;
-            let edges = chain.edges(&reading);
-            edges.map_or(Ok(()), |edges| self.check_margins(edges))?;
-            let opening = edges.map(|edges| edges[usize::from(chain.is_newest_first)]);
+            let oldest = usize::from(chain.is_newest_first);
+            let reading = chain.end(!self.margins[1 - oldest].stated.is_empty(), self.may_except_other_accounts())?;
+            let (opening, edges) = (chain.edges(&reading).map(|edges| edges[oldest]), chain.possible_edges(&reading));
+            opening.map_or(Ok(()), |_| self.check_margins(&edges))?;
+            let other_openings = edges[oldest].iter().copied().filter(|&it| Some(it) != opening).unique().collect();
             let direction = chain.direction.map(|n| (&self.directions[n], reading.signs));
-            Ok(Fit { opening, changes: chain.changes(&reading), sign: chain.sign, direction, gap: reading.gap })
+            let changes = chain.changes(&reading);
+            Ok(Fit { opening, other_openings, changes, sign: chain.sign, direction, gap: reading.gap })
         });
         let in_any_order = self.opening_in_any_order().filter(|_| may_be_plain && !is_in_order).map(|opening| {
-            self.check_margins([opening, opening + self.sums.values().sum::<Money>()])?;
-            Ok(Fit { opening: Some(opening), changes: self.sums.clone(), sign: 1, direction: None, gap: None })
+            self.check_margins(&[vec![opening], vec![opening + self.sums.values().sum::<Money>()]])?;
+            let changes = self.sums.clone();
+            Ok(Fit { opening: Some(opening), other_openings: Vec::new(), changes, sign: 1, direction: None, gap: None })
         });
         let (sound, flaws): (Vec<_>, Vec<u64>) = ends.chain(in_any_order).partition_result();
-        let Some(Fit { opening, mut changes, sign, direction, gap }) =
+        let Some(Fit { opening, other_openings, mut changes, sign, direction, gap }) =
             sound.into_iter().min_by_key(|it| it.gap.is_some())
         else {
             let signs = unsigned.first().map(|it| {
@@ -253,18 +278,25 @@ impl Balances {
             (opening, closings.collect())
         });
         let totals = direction.map_or(totals, |(direction, signs)| direction.totals(signs));
-        let movement = self.movement(fields, amount, sign, direction.or(written.filter(|_| amount.drops_sign())));
-        Ok(Figures { totals, has_balances: true, balances, movement, has_other_lines: false, gap })
+        let direction = direction.or(written.filter(|_| self.has_signs && amount.drops_sign()));
+        let movement = self.movement(fields, amount, sign, direction);
+        Ok(Figures { totals, has_balances: true, balances, other_openings, movement, has_other_lines: false, gap })
+    }
+
+    /// Whether `[except]` does what `[only]` would with one value, so that its lines may be of any account or currency.
+    fn may_except_other_accounts(&self) -> bool {
+        self.has_excepted_entry && !self.selectors.is_empty()
     }
 
     /// Fails with a line whose opening or closing balance is at neither of the `edges` of the rows.
-    fn check_margins(&self, edges: [Money; 2]) -> Result<(), u64> {
+    fn check_margins(&self, edges: &[Vec<Money>; 2]) -> Result<(), u64> {
         let fits = |balance: Money| {
             let mut margins = edges.iter().zip(&self.margins);
-            margins.any(|(edge, margin)| [0, margin.slack.abs()].contains(&(balance - edge).abs()))
+            margins.any(|(edges, it)| edges.iter().any(|edge| [0, it.slack.abs()].contains(&(balance - edge).abs())))
         };
-        let mut stated = self.margins.iter().flat_map(|margin| &margin.stated);
-        stated.find(|(_, balance)| !fits(*balance)).map_or(Ok(()), |(line, _)| Err(*line))
+        let stated = self.margins.iter().flat_map(|margin| &margin.stated);
+        let mut stated = stated.filter(|(.., why)| *why != Skipped::Excepted || !self.may_except_other_accounts());
+        stated.find(|(_, balance, _)| !fits(*balance)).map_or(Ok(()), |(line, ..)| Err(*line))
     }
 
     fn movement(
@@ -276,8 +308,12 @@ impl Balances {
     ) -> Option<Movement> {
         let by_sign = fields.iter().find_map(|field| Some((field.place, field.values_by_sign()?)));
         let signs = direction.map(|(direction, signs)| direction.signs_by_value(signs));
-        let signs = signs.or(by_sign.filter(|_| amount.drops_sign()));
-        (signs.is_some() || !amount.drops_sign() || !self.has_signs).then(|| Movement::new(amount, sign, signs))
+        let mut signs = Vec::from_iter(signs.or(by_sign.filter(|_| amount.drops_sign())));
+        // If all of this file's amounts go one way, a row with a value that it lacks may go the other.
+        if signs.is_empty() && !self.has_signs {
+            signs.extend(self.directions.iter().filter_map(|it| Some(it.signs_by_value(it.written_signs()?))));
+        }
+        (!signs.is_empty() || !amount.drops_sign() || !self.has_signs).then(|| Movement::new(amount, sign, signs))
     }
 }
 

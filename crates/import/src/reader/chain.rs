@@ -4,6 +4,7 @@
 //! amount with no sign may have moved it either way. So a chain keeps every reading of the lines that still fits.
 
 use super::{balances::Money, directions::Signs};
+use itertools::{Itertools, iproduct};
 use std::collections::BTreeMap;
 
 /// Beyond this, the chain is taken up again at the next balance.
@@ -20,6 +21,8 @@ pub struct Chain {
     readings: Vec<Reading>,
     /// What each run of lines of one day has moved, with the place of the run before it in its reading.
     runs: Vec<(Option<i64>, Money, Option<usize>)>,
+    /// The balances at the top of the file in readings that have since come to the same as a likelier one.
+    other_tops: Vec<(Signs, Money)>,
     broken_at: Option<u64>,
     /// Some left-out line in the middle of the file has a balance that is not this account's.
     has_foreign_lines: bool,
@@ -56,6 +59,8 @@ pub struct Reading {
     unconfirmed: Option<u64>,
     /// The binding lines that it has ignored above the first balance, and below the last.
     ignored: [Option<u64>; 2],
+    /// How many balances of any lines it has ignored.
+    ignored_count: u64,
     /// The first line across which the balance could not be followed.
     pub gap: Option<u64>,
 }
@@ -68,6 +73,7 @@ impl Chain {
             direction: direction.map(|(place, _)| place),
             readings: vec![Reading { signs: direction.unwrap_or_default().1, ..Reading::default() }],
             runs: Vec::new(),
+            other_tops: Vec::new(),
             broken_at: None,
             has_foreign_lines: false,
         }
@@ -97,16 +103,20 @@ impl Chain {
         self.keep(next, unconfirmed.filter(|_| entry.balance.is_some()).unwrap_or(entry.line));
     }
 
-    /// Takes a line that is not imported.
-    pub fn pass_over(&mut self, entry: Entry, trust: Trust) {
+    /// Takes a line that is not imported. The mapping need not read such a line rightly, so its amount may lack a sign, and
+    /// one of its `other_figures` may be a fee or the real amount.
+    pub fn pass_over(&mut self, entry: Entry, other_figures: &[Money], trust: Trust) {
         // The likeliest comes first. A balance that is brought forward may stand among the amounts too.
         let signs = if entry.balance.is_some_and(|it| it != entry.amount) { [1, -1, 0] } else { [0, 1, -1] };
-        let has_direction = self.direction.is_some();
+        let others = [0].into_iter().chain(other_figures.iter().flat_map(|&figure| [-figure, figure]));
+        let amounts =
+            Vec::from_iter(iproduct!(others, signs).map(|(other, sign)| sign * entry.amount + other).unique());
         let mut next = Vec::new();
         for mut reading in std::mem::take(&mut self.readings) {
-            for &sign in signs.iter().filter(|&&sign| sign >= 0 || has_direction) {
-                next.extend(self.follow(reading, entry, sign));
+            for &amount in &amounts {
+                next.extend(self.follow(reading, Entry { amount, ..entry }, 1));
             }
+            reading.ignored_count += u64::from(entry.balance.is_some());
             next.extend((trust == Trust::Unreadable).then(|| reading.adrift(entry.line)));
             if trust == Trust::Binding && entry.balance.is_some_and(|balance| balance != 0) {
                 reading.ignored[usize::from(reading.top.is_some())].get_or_insert(entry.line);
@@ -136,11 +146,19 @@ impl Chain {
     }
 
     fn keep(&mut self, mut readings: Vec<Reading>, line: u64) {
-        readings.sort_by_key(Reading::rank);
+        readings.sort_by_key(|reading| (reading.rank(), reading.ignored_count));
         for reading in readings {
-            let state = |it: &Reading| (it.top.map(|top| top + it.moved), it.signs);
-            if self.readings.iter().all(|kept| state(kept) != state(&reading)) {
-                self.readings.push(reading);
+            // Before the first balance, what has been moved decides that at the top.
+            let unplaced = |it: &Reading| Some(it.moved).filter(|_| it.top.is_none() && it.gap.is_none());
+            let state = |it: &Reading| (it.top.map(|top| top + it.moved), unplaced(it), it.signs);
+            match self.readings.iter().find(|kept| state(kept) == state(&reading)) {
+                None => self.readings.push(reading),
+                Some(kept) if kept.top != reading.top && reading.gap.is_none() => {
+                    let other = reading.top.map(|top| (reading.signs, top));
+                    let has_room = self.other_tops.len() < READINGS_MAX;
+                    self.other_tops.extend(other.filter(|other| has_room && !self.other_tops.contains(other)));
+                }
+                Some(_) => {}
             }
         }
         if self.readings.len() > READINGS_MAX {
@@ -155,10 +173,12 @@ impl Chain {
     }
 
     /// Call it after the last line. It returns the likeliest reading, or the line at which the last one has failed.
-    /// The file `states_closing` if a line other than its rows has the balance after them.
-    pub fn end(&self, states_closing: bool) -> Result<Reading, u64> {
+    /// The file `states_closing` if a line other than its rows has the balance after them. If its binding lines
+    /// `may_be_foreign`, they are believed only as far as they fit.
+    pub fn end(&self, states_closing: bool, may_be_foreign: bool) -> Result<Reading, u64> {
         let flaw = |reading: &Reading| {
-            let ignored = reading.ignored[0].or(reading.ignored[1]).filter(|_| !self.has_foreign_lines);
+            let ignored = reading.ignored[0].or(reading.ignored[1]);
+            let ignored = ignored.filter(|_| !self.has_foreign_lines && !may_be_foreign);
             reading.unconfirmed.filter(|_| !states_closing).or(ignored)
         };
         let sound = self.readings.iter().find(|reading| flaw(reading).is_none());
@@ -170,6 +190,15 @@ impl Chain {
         let edges = |it: &Reading| it.top.map(|top| [top, top + it.moved]).filter(|_| it.gap.is_none());
         let is_rival = |it: &&Reading| it.signs != reading.signs && it.rank() == reading.rank();
         edges(reading).filter(|_| self.readings.iter().filter(is_rival).all(|it| edges(it) == edges(reading)))
+    }
+
+    /// What those may be in any reading of the left-out lines at the two ends.
+    pub fn possible_edges(&self, reading: &Reading) -> [Vec<Money>; 2] {
+        let rivals = self.readings.iter().filter(|it| it.signs == reading.signs && it.gap.is_none());
+        let (mut tops, bottoms): (Vec<_>, _) = rivals.filter_map(|it| Some((it.top?, it.top? + it.moved))).unzip();
+        let merged = self.other_tops.iter().filter(|(signs, _)| signs.is_part_of(reading.signs));
+        tops.extend(merged.map(|(_, top)| top));
+        [tops, bottoms]
     }
 
     /// By how much each day has changed the balance.

@@ -35,14 +35,18 @@ pub struct Movement {
     /// The stored number is the amount times this, in its column's smallest unit.
     factor: i128,
     scale: u8,
-    /// The place of the column that gives the sign, and the sign of each of its values.
-    signs: Option<(usize, Vec<(Value, i128)>)>,
+    /// The places of the columns that may give the sign, and the sign of each of their known values.
+    signs: Vec<(usize, Vec<(Value, i128)>)>,
 }
 
 impl Signs {
     pub fn of(self, value: usize) -> Option<i128> {
         let bit = 1u128.checked_shl(value as u32).filter(|bit| self.known & bit != 0)?;
         Some(if self.outgoing & bit == 0 { 1 } else { -1 })
+    }
+
+    pub fn is_part_of(self, other: Self) -> bool {
+        self == Self { known: other.known & self.known, outgoing: other.outgoing & self.known }
     }
 
     pub fn with(self, value: usize, sign: i128) -> Self {
@@ -114,16 +118,14 @@ impl Direction {
 
 impl Movement {
     /// `sign` is -1 if the balance is a debt.
-    pub fn new(amount: &Field, sign: i128, signs: Option<(usize, Vec<(Value, i128)>)>) -> Self {
+    pub fn new(amount: &Field, sign: i128, signs: Vec<(usize, Vec<(Value, i128)>)>) -> Self {
         Self { place: amount.place, factor: sign * amount.factor(), scale: amount.column.kind.scale(), signs }
     }
 
     /// `None` if the row's direction is unknown.
     pub fn of(&self, row: &[Value]) -> Option<Money> {
-        let sign = match &self.signs {
-            Some((place, signs)) => signs.iter().find(|(value, _)| *value == row[*place])?.1,
-            None => 1,
-        };
+        let signs = self.signs.iter().map(|(place, signs)| Some(signs.iter().find(|it| it.0 == row[*place])?.1));
+        let sign: i128 = signs.product::<Option<_>>()?;
         let digits = row[self.place].cell().int().unwrap_or(0).into();
         Some(sign * money(Decimal { digits, scale: self.scale })? / self.factor)
     }

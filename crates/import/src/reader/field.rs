@@ -106,17 +106,19 @@ impl<'a> Field<'a> {
     }
 
     /// Each translated value, with its sign if the mapping lists the outgoing ones, or translates a word such as DEBIT to it.
+    /// Such a word needs its opposite beside it, since IN may be a country and Dr a title.
     pub fn directions(&self) -> impl Iterator<Item = (Value, Option<i128>)> {
         let sign_of = |text: &String| match &*text.to_lowercase() {
             "credit" | "cr" | "in" | "deposit" => Some(1),
             "debit" | "dr" | "out" | "withdrawal" => Some(-1),
             _ => None,
         };
+        let has_opposites = !self.rule.translate.keys().filter_map(sign_of).all_equal();
         self.translations.iter().unique().map(move |value| {
             let texts = self.rule.translate.keys().zip(&self.translations).filter(|(_, it)| *it == value);
             let sign = match &self.outgoing {
                 Some(outgoing) => Some(if outgoing.contains(value) { -1 } else { 1 }),
-                None => texts.filter_map(|(text, _)| sign_of(text)).all_equal_value().ok(),
+                None => texts.filter_map(|(text, _)| sign_of(text)).all_equal_value().ok().filter(|_| has_opposites),
             };
             (value.clone(), sign)
         })

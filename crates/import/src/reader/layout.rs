@@ -266,6 +266,11 @@ impl<'a> Layout<'a> {
     pub fn stores(&self, source: usize) -> bool {
         self.fields.iter().any(|field| field.sources.contains(&source))
     }
+
+    /// The record's fields by which `[except]` chooses.
+    pub fn excepting_sources(&self) -> impl Iterator<Item = usize> {
+        self.except.iter().map(|filter| filter.field)
+    }
 }
 
 pub fn names_in(header: &Record) -> Vec<String> {

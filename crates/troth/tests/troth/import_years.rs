@@ -85,7 +85,8 @@ fn tell(site: &Site, seed: u64) {
                 break;
             }
             // A home that remembers no balance cannot tell what has happened before the first line.
-            let is_routine = is_plain && !is_correction && informed.contains(&home);
+            let lacks_balance = !overlaps || output.stderr.contains("with another date");
+            let is_routine = is_plain && !is_correction && (informed.contains(&home) || !lacks_balance);
             assert!(!is_routine && answers.len() < 2, "it asks too much. {story}");
             // No line of an export that goes on from the last is stored, unless staff have entered it.
             if !overlaps && event == Typed {

@@ -56,6 +56,7 @@ mod import_overlaps;
 mod import_pairs;
 mod import_records;
 mod import_replacements;
+mod import_routine;
 mod import_spellings;
 mod import_statements;
 mod import_times;

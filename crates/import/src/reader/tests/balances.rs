@@ -104,3 +104,45 @@ fn money_in_and_money_out_are_never_stored_as_one_kind() {
     assert!(!check("", "CREDIT,100,100 DEBIT,30,70 TFR,20,90") && !check("", "CREDIT,100,100 DEBIT,-30,70 TFR,20,90"));
     assert!(!check("", "CREDIT,100,100 IN,5,105 TFR,20,125") && check(", outgoing = []", "IN,5,105 TFR,20,125"));
 }
+
+/// Reads the column `In`. Each line is a day of March, the values of `Type`, `In` and `Out`, and a balance.
+fn check_part(rules: &str, lines: &str) -> Result<usize, String> {
+    let lines = String::from_iter(lines.split(' ').map(|line| format!("2026-03-0{line}\n")));
+    let mapping = format!("{rules}\n[columns]\nid.make-id = ''\nday = 'Date'\nn = 'In'");
+    stored(read(
+        "id BIGINT PRIMARY KEY, day DATE, n NUMERIC(9, 2)",
+        &mapping,
+        format!("Date,Type,In,Out,Balance\n{lines}"),
+    ))
+}
+
+#[test]
+fn a_line_that_is_left_out_may_lack_its_sign_or_have_its_amount_in_another_column() {
+    for (rules, payment) in itertools::iproduct!(["only.Type = 'CR'", "except.Type = 'DR'"], ["100,", ",100", "-99,1"])
+    {
+        let check = |lines: &str| check_part(rules, &lines.replace('?', payment));
+        assert_eq!(check("1,DR,?,500 1,CR,25,,525 2,DR,?,425 3,CR,40,,465 4,DR,?,365"), Ok(2), "{payment}");
+        assert_eq!(check("4,DR,?,365 3,CR,40,,465 2,DR,?,425 1,CR,25,,525 1,DR,?,500"), Ok(2), "{payment}");
+        assert!(check("1,CR,25,,525 2,DR,?,425 3,CR,4000,,465").is_err(), "{payment}");
+        assert!(check("1,CR,25,,525 2,DR,?,420 3,CR,40,,460").is_err(), "{payment}");
+    }
+}
+
+#[test]
+fn the_excepted_lines_of_another_account_may_stand_at_either_end() {
+    for lines in ["1,Main,25,,525 2,Main,40,,565 1,Savings,1,,9001", "1,Savings,1,,9001 1,Main,25,,525 2,Main,40,,565"]
+    {
+        assert_eq!(check_part("except.Type = 'Savings'", lines), Ok(2), "{lines}");
+    }
+}
+
+#[test]
+fn a_country_called_in_gives_no_direction() {
+    let kind = "kind = { from = 'Type', translate = { Received = 'gift', Paid = 'fee' } }";
+    let country = "country = { from = 'Country', translate = { IN = 'India', KE = 'Kenya' } }";
+    let mapping = format!("[columns]\nid.make-id = ''\nday = 'Date'\nn = 'Value'\n{kind}\n{country}");
+    let lines = ["Received,KE,25,525", "Paid,KE,100,425", "Paid,IN,40,385", "Received,IN,5,390"];
+    let file = format!("Type,Country,Value,Balance,Date\n{},2026-03-01\n", lines.join(",2026-03-01\n"));
+    let columns = "id BIGINT PRIMARY KEY, day DATE, n NUMERIC(9, 2), kind kind, country TEXT";
+    assert_eq!(stored(read(columns, &mapping, file)), Ok(4));
+}
