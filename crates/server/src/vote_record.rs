@@ -515,12 +515,13 @@ impl VoteRecordFolder {
     }
 
     fn vouch(&mut self, despite_lost_votes: bool) -> io::Result<()> {
-        if !despite_lost_votes && (self.allows_second_history() || restart_call::has_lapsed(self.dir())?) {
+        if self.allows_second_history() && !despite_lost_votes {
             return Err(io::Error::other(
                 "`--despite-lost-votes` has erased the record of this server's votes. To take that back, run `troth disk \
                  restored` first",
             ));
         }
+        restart_call::revive(self.dir())?;
         let (vote, promise) = if despite_lost_votes {
             Default::default()
         } else {

@@ -6,7 +6,7 @@
 //! Its first line is the machine's time in milliseconds. Each further line names a history that the folder knew of then.
 //!
 //! A word that lapses before any vote, as at a reboot, takes the call with it. The file then stays under another name until the
-//! next vote, since the word has erased the record, and a plain vouching must not pass that off as whole.
+//! next vote, and a plain vouching revives it. Old data would otherwise go on under the old name.
 
 use std::{
     fs,
@@ -46,12 +46,12 @@ pub(super) fn let_lapse(dir: &Path) -> io::Result<()> {
     sync_change(dir, fs::rename(dir.join(RESTART), dir.join(LAPSED_RESTART)))
 }
 
-pub(super) fn has_lapsed(dir: &Path) -> io::Result<bool> {
-    dir.join(LAPSED_RESTART).try_exists()
+pub(super) fn revive(dir: &Path) -> io::Result<()> {
+    sync_change(dir, fs::rename(dir.join(LAPSED_RESTART), dir.join(RESTART)))
 }
 
 pub(super) fn forget_lapsed(dir: &Path) -> io::Result<()> {
-    if has_lapsed(dir)? { sync_change(dir, fs::remove_file(dir.join(LAPSED_RESTART))) } else { Ok(()) }
+    sync_change(dir, fs::remove_file(dir.join(LAPSED_RESTART)))
 }
 
 /// Makes a change to a file in `dir` durable, unless there was no such file.

@@ -226,15 +226,17 @@ fn a_candidates_incarnation_outlasts_a_crash_and_neither_a_reboot_nor_a_vote() {
 }
 
 #[test]
-fn a_word_that_a_reboot_has_cancelled_calls_for_no_restart_and_bars_a_plain_vouching_until_the_next_vote() {
-    let root = founded();
-    let dir = root.path().join("net/server");
-    run(&root, &[1]);
-    allow_second_history(&dir, &Claim::take(&dir).unwrap(), Awaited::Nobody, &[]).unwrap();
-    root.reboot();
-    assert_eq!(open(&root).vote_record(), VoteRecord::Doubtful);
-    assert!(!dir.join(crate::folder::RESTART).exists());
-    assert!(root.read().vouch(false).is_err());
-    run(&root, &[5]);
-    root.read().vouch(false).unwrap();
+fn a_word_that_a_reboot_has_cancelled_calls_for_a_restart_only_if_a_vouching_comes_before_the_next_vote() {
+    for (votes, is_revived) in [(&[][..], true), (&[5], false)] {
+        let root = founded();
+        let dir = root.path().join("net/server");
+        let calls = || dir.join(crate::folder::RESTART).exists();
+        run(&root, &[1]);
+        allow_second_history(&dir, &Claim::take(&dir).unwrap(), Awaited::Nobody, &[]).unwrap();
+        root.reboot();
+        assert_eq!((open(&root).vote_record(), calls()), (VoteRecord::Doubtful, false));
+        run(&root, votes);
+        root.read().vouch(false).unwrap();
+        assert_eq!(calls(), is_revived);
+    }
 }
