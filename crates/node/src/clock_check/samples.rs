@@ -15,6 +15,8 @@ use crate::{
 
 /// After this long, a peer that has not replied may have had its clock set.
 const SAMPLE_LIFE: Duration = Duration::from_secs(10);
+/// How far apart the corrections of clocks that were slow at a boot may be.
+const CATCH_UP_MAX: Duration = Duration::from_secs(300);
 /// Clients refuse time readings whose stamps differ by more than this.
 const ERROR_MAX: Duration = TimeReading::SPREAD_MAX;
 
@@ -28,6 +30,8 @@ pub struct Samples {
     pub belief: Belief,
     /// The size of the doubted jump after which the counts have begun again.
     counted_jump: Duration,
+    /// How much more of a doubted jump it may believe on one peer's word. See [`Self::concede`].
+    catch_up_left: Duration,
     /// See [`super::ClockCheck::note_rejoined_at`].
     pub rejoined_at: u64,
     /// Whether it had executed a block after that view in an earlier epoch, and has not been in doubt since.
@@ -57,6 +61,7 @@ impl Samples {
             sync_times: SyncTimes::default(),
             belief: Belief::NONE,
             counted_jump: Duration::ZERO,
+            catch_up_left: Duration::ZERO,
             rejoined_at: u64::MAX,
             rejoined_earlier: false,
         }
@@ -91,16 +96,32 @@ impl Samples {
         if !self.belief.doubts(now) || is_right(self) {
             self.belief = Belief::of(now);
         }
-        // The newest block shows that at least this much of a jump was right. The chain would otherwise wait for its date.
-        let slow_by = self.blocks.newest().since(self.steady(now).wall);
-        if slow_by > 2 * ERROR_MAX {
-            self.belief.concede(slow_by.min(self.belief.jump(now)));
-        }
+        self.concede(now);
         let jump = self.belief.jump(now);
         self.counted_jump = self.counted_jump.min(jump);
         if jump > self.counted_jump + ERROR_MAX {
             self.counted_jump = jump;
             self.counts.note_jump(now);
+        }
+    }
+
+    /// The newest block shows that at least so much of a jump was right. The chain would otherwise wait for its date.
+    ///
+    /// Peers in the same position move there as their own clocks jump, which may be minutes apart, so it then keeps up with the
+    /// first of them. A liar can use that to date blocks [`CATCH_UP_MAX`] later, but never after this server's wall clock.
+    fn concede(&mut self, now: Now) {
+        let (steady, jump) = (self.steady(now).wall, self.belief.jump(now));
+        let slow_by = self.blocks.newest().since(steady);
+        if jump.is_zero() {
+            self.catch_up_left = Duration::ZERO;
+        } else if slow_by > 2 * ERROR_MAX {
+            self.belief.concede(slow_by.min(jump));
+            self.catch_up_left = CATCH_UP_MAX;
+        } else {
+            let leads = self.peers_clocks(now).map(|clock| clock.earliest.since(steady));
+            let lead = leads.filter(|&lead| lead <= self.catch_up_left).max().unwrap_or_default().min(jump);
+            self.belief.concede(lead);
+            self.catch_up_left -= lead;
         }
     }
 
@@ -305,6 +326,12 @@ mod tests {
         assert_eq!(samples.steady(at(0, TRUE)).wall, Timestamp(TRUE));
         samples.observe(now);
         assert_eq!(samples.steady(now).wall, Timestamp(TRUE + 600_000));
+        for (peer, lead, followed) in [(0, DAY, 0), (1, 8000, 8000), (2, 301_000, 8000)] {
+            let time = Timestamp(TRUE + 600_000 + lead);
+            samples.add(PrivateKey::from_seed(peer).public_key(), now.monotonic, time, now);
+            samples.observe(now);
+            assert_eq!(samples.steady(now).wall, Timestamp(TRUE + 600_000 + followed), "{lead}");
+        }
     }
 
     #[test]
