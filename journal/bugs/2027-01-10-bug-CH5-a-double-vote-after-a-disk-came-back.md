@@ -17,3 +17,5 @@ state: fixed
 **Why both.** In those storms the release comes before the returned validator has answered at all, so there is no later answer to take M from.
 
 **Cost.** A release takes one round trip and one tick of 100 ms longer.
+
+**An independent review** got the same double vote without witnesses: the absent validator came back while the repaired one was off, and its old answer completed "all peers". So during any wait, an untrusted peer's answer now counts for one second. All peers must therefore be up at one time.

@@ -248,14 +248,22 @@ impl RejoinCheck {
     }
 
     /// Notes how the listed witnesses stand now.
-    pub fn note_release(&mut self, release: Option<Release>, now: SystemTime) {
+    pub fn note_release(&mut self, release: Option<Release>) {
         self.rule = self.rule.with(release);
         if self.wait_by(self.rule, &self.standings).is_some() {
             self.since_release = None;
         }
-        if !self.knows_its_past() {
-            let is_fresh = |peer: &Participant| self.answers.get(peer).is_some_and(|it| now < it.time + ANSWER_LIFE);
-            self.since_release.iter_mut().for_each(|standings| standings.retain(|peer, _| is_fresh(peer)));
+    }
+
+    /// While it waits, the word of a peer that is not trusted counts only as long as that peer repeats it. It may have been
+    /// stopped to get its newest disk back.
+    pub fn forget_silent_peers(&mut self, now: SystemTime) {
+        if self.knows_its_past() {
+            return;
+        }
+        let is_fresh = |peer: &Participant| self.answers.get(peer).is_some_and(|it| now < it.time + ANSWER_LIFE);
+        for standings in self.since_release.iter_mut().chain([&mut self.standings]) {
+            standings.retain(|peer, standing| *standing == Standing::Trusted || is_fresh(peer));
         }
     }
 

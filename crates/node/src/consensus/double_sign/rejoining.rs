@@ -129,7 +129,8 @@ impl Rejoining {
     ) -> Vec<Effect> {
         let Progress { now, logged_view, executed, is_fence_open } = progress;
         let mut effects = Vec::new();
-        self.check.note_release(release, now);
+        self.check.forget_silent_peers(now);
+        self.check.note_release(release);
         if is_fence_open && let Some(incarnation) = self.check.incarnation() {
             effects.push(Effect::RecordIncarnation(incarnation.0));
             effects.extend(self.check.is_announcing().then_some(Effect::Broadcast(Message::Incarnation(incarnation))));
