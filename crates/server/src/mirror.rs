@@ -159,7 +159,7 @@ impl Following<'_> {
                 // The chain may be waiting for it, and `cluster join` has made its file by a survey of all.
                 (false, _) if self.operator.is_some_and(|operator| operator.is_newcomer()) => roster.keep_up().await,
                 (false, true) => roster.refresh().await,
-                (false, false) => roster.refresh_from_file().await?,
+                (false, false) => roster.refresh_from_all().await?,
             }
             Ok::<_, Error>(())
         };

@@ -170,7 +170,6 @@ pub fn is_given_up(proofs: &[EpochProof], own: &Header) -> bool {
 /// since one of those is honest, and has gone back on its operator's word.
 pub fn overrules(header: &CertifiedHeader, theirs: &TrustAnchor, ours: &TrustAnchor) -> bool {
     let Header { epoch, time, .. } = *header.header();
-    let signers = header.signers().iter().map(|&signer| theirs.committee_of(epoch).0[signer]);
     let parted = shared_epochs(theirs, ours);
     let is_later_by_proof = parted < ours.epoch().min(epoch)
         && theirs.restart_since(parted).is_some()
@@ -178,8 +177,13 @@ pub fn overrules(header: &CertifiedHeader, theirs: &TrustAnchor, ours: &TrustAnc
     // Rules 3 name no history, and two restarts from one backup do not name each other.
     let is_later_by_date = headers_in(header).any(|header| is_given_up(ours.proofs(), header))
         && ours.proofs().iter().all(|proof| proof.header.time < time);
-    (is_later_by_proof || is_later_by_date)
-        && signers.filter(|key| ours.committee().0.contains(key)).count() > ours.committee().faults()
+    (is_later_by_proof || is_later_by_date) && is_endorsed(header, theirs, ours)
+}
+
+/// Whether over f of the newest committee of `ours` have signed `header`, which holds under `theirs`.
+pub fn is_endorsed(header: &CertifiedHeader, theirs: &TrustAnchor, ours: &TrustAnchor) -> bool {
+    let signers = header.signers().iter().map(|&signer| theirs.committee_of(header.header().epoch).0[signer]);
+    signers.filter(|key| ours.committee().0.contains(key)).count() > ours.committee().faults()
 }
 
 /// Whether `header` is no replay. A chain that waits for this server has no recent one, so it also counts if it is the newest

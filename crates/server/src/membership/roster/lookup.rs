@@ -26,14 +26,15 @@ impl Roster {
     }
 
     /// The same for a program without a state, which has nothing to check a proof against but the answers of all. It fails at a rival.
-    pub async fn refresh_from_file(&self) -> Result<(), Error> {
-        self.refresh_from(self.file_epoch(), Awaited::All).await
+    /// It asks only about epochs whose ends it does not know, so keys that it knows to be retired cannot stop it.
+    pub async fn refresh_from_all(&self) -> Result<(), Error> {
+        self.refresh_from(self.trust().epoch(), Awaited::All).await
     }
 
     /// The same for a validator that has lost its state. It learns the rest while it [keeps in touch](Self::keep_in_touch).
     pub async fn refresh_after_loss(&self) -> Result<(), Error> {
         let epoch = self.trust().epoch();
-        let round = self.survey(self.file_epoch(), Awaited::AllIfBehind).await?;
+        let round = self.survey(epoch, Awaited::AllIfBehind).await?;
         drop(timeout(BRIEF_TIME_MAX, self.find_addresses(epoch, &round)).await);
         Ok(())
     }
@@ -183,6 +184,6 @@ pub async fn network_of_newest_committee(file: &Network) -> Result<Network, Erro
 /// The same, but it awaits every address, and follows no restart that any of them disputes.
 pub async fn surveyed_network(file: &Network) -> Result<Network, Error> {
     let roster = Roster::in_memory(file)?;
-    roster.refresh_from_file().await?;
+    roster.refresh_from_all().await?;
     Ok(roster.network())
 }

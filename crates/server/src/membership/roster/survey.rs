@@ -10,7 +10,7 @@ use troth_client::{Call, Servers};
 use troth_model::{EpochProof, Reply};
 use troth_verify::{Rejection, TrustAnchor};
 
-use super::{Roster, continues, shared_epochs};
+use super::{Roster, continues, given_up::is_endorsed, shared_epochs};
 use crate::Error;
 
 /// How long an address has for each batch of proofs. These are the times of a client's cross-check: the second holds once an
@@ -164,16 +164,17 @@ impl Chain {
     fn take(&mut self, proofs: &[EpochProof]) -> Result<bool, Error> {
         if let Ok(Some(rival)) = self.trust.rival(proofs, self.from) {
             let epoch = rival.header().epoch;
-            self.is_disputed = true;
-            return match self.trust.check_history(proofs) {
-                Err(Rejection::Abandoned(_)) => Ok(false),
-                Err(Rejection::Restarted(_)) => {
-                    let Ok(theirs) = self.trust.as_of(epoch).follow(proofs) else { return Ok(false) };
-                    self.trust = theirs;
-                    Ok(true)
-                }
-                _ => Err(Error::RivalEpochs(epoch)),
+            let Ok(theirs) = self.trust.as_of(epoch).follow(proofs) else { return Err(Error::RivalEpochs(epoch)) };
+            let is_theirs_later = match self.trust.check_history(proofs) {
+                Err(Rejection::Restarted(_)) if has_restarted_from(&theirs, &self.trust, epoch) => true,
+                Err(Rejection::Abandoned(_)) if has_restarted_from(&self.trust, &theirs, epoch) => false,
+                _ => return Err(Error::RivalEpochs(epoch)),
             };
+            if is_theirs_later {
+                self.trust = theirs;
+            }
+            self.is_disputed = true;
+            return Ok(is_theirs_later);
         }
         let Ok(longer) = self.trust.follow(proofs) else { return Ok(false) };
         // Retired keys could end epochs without end.
@@ -184,6 +185,14 @@ impl Chain {
         }
         Ok(fits)
     }
+}
+
+/// Whether `later` has a restart since `epoch` that an honest one of the `earlier` chain's newest validators has signed. Retired
+/// keys could have signed any other.
+fn has_restarted_from(later: &TrustAnchor, earlier: &TrustAnchor, epoch: u64) -> bool {
+    let restarts = later.proofs().iter().skip(epoch as usize).filter(|proof| proof.header.is_restart());
+    let mut certified = restarts.filter_map(|proof| later.certify(proof.header.clone(), &proof.certificate).ok());
+    certified.any(|restart| is_endorsed(&restart, later, earlier))
 }
 
 #[cfg(test)]
@@ -225,6 +234,38 @@ mod tests {
         let roster = Roster::in_memory(&file_beside(Vec::new()).await).unwrap();
         roster.follow(&EpochProof::decode_all(&ended(2).1).unwrap());
         assert!(matches!(roster.confirm().await, Err(Error::RivalEpochs(0))));
+    }
+
+    /// A restart of the first epoch, which its validators have signed.
+    fn restart() -> Vec<u8> {
+        let chain = TestChain::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)");
+        let mut proof = EpochProof::decode_all(&ended(1).1).unwrap().remove(0);
+        proof.next.committee = chain.network.founding.committee.clone();
+        proof.header.next_committee = troth_model::History::name_from(proof.header.block, &proof.next);
+        let (id, domain) = (proof.header.id(), troth_model::HeaderDomain::new(&chain.network.founding));
+        let signatures = chain.server_keys().iter().map(|key| key.sign(&domain.message(&id))).enumerate().collect();
+        EpochProof::encode_all(&[EpochProof { certificate: id.certificate(12, &signatures), ..proof }])
+    }
+
+    #[test]
+    fn a_restart_displaces_another_end_only_if_over_f_of_that_chains_validators_have_signed_it() {
+        for (replaced, is_believed) in [(1, true), (9, false)] {
+            let (file, ordinary) = ended(replaced);
+            for answers in [[restart(), ordinary.clone()], [ordinary, restart()]] {
+                let mut chain = Chain { trust: TrustAnchor::new(&file).unwrap(), from: 0, is_disputed: false };
+                let [first, second] = answers.map(|proofs| chain.take(&EpochProof::decode_all(&proofs).unwrap()));
+                assert!(first.unwrap());
+                assert_eq!(second.is_ok() && chain.trust.restart_since(0).is_some(), is_believed);
+                assert_eq!(matches!(second, Err(Error::RivalEpochs(0))), !is_believed);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn keys_that_a_server_knows_to_be_retired_cannot_stop_it() {
+        let roster = Roster::in_memory(&file_beside(ended(2).1).await).unwrap();
+        roster.follow(&EpochProof::decode_all(&ended(1).1).unwrap());
+        roster.refresh_after_loss().await.unwrap();
     }
 
     #[tokio::test]
