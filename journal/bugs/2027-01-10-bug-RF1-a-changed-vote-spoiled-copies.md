@@ -17,3 +17,4 @@ state: partly fixed
 **Cost.** Under rules 3 and 4, each transaction is decoded once more as it enters a mempool. That was not measured.
 
 **What is left.** Under rules 3 and 4, a Byzantine leader or one of 0.3.0 can still order such a transaction. Withholding the first vote from its block would stop that. A pair of versions that is stored already is not mended, and can still collide after the vote for rules 5.
+A peer that gossips such transactions is not charged for the waste.
