@@ -18,6 +18,6 @@ state: partly fixed
 | G81 | A full link drops most real connections | Restored. `on_a_full_link_most_attempts_are_ignored` again lets fewer than four of six pass |
 | G82 | In `scripts/overload` the servers have an eighth of the load's share of the CPU | Restored |
 | PR1 | An overloaded server refuses no query and no newcomer | Expected to fail, in `a_saturated_thread_refuses_no_query`. Refusing newcomers is the fix of X8, and stays |
-| PR4 | A client asks every server once before it asks any twice | It holds in `every_server_is_asked_once_before_any_is_asked_twice`. On the rota it is expected to fail, in `on_the_rota_too_every_server`. The second calls would have to leave the rota, and [more calls outside it](../2027-01-08-retries-by-a-rota.md) halved the answers |
+| PR4 | A client asks every server once before it asks any twice | It holds in `every_server_is_asked_once_before_any_is_asked_twice` and `on_a_full_link_too_every_server`, since [the rota's slots are gone](../2027-01-10-one-schedule-and-one-budget.md). A request first stays with a server that proves the chain to be late. |
 
 The system was not changed for any of these.
