@@ -5,14 +5,14 @@
 //!
 //! So a patient client's copies ask [not to be held](Call::UNLESS_LATE) while the chain is late. The reply shows that its server is
 //! in reach, and its stamps show the lateness, which liars can only make too small. Of f + 1 servers that have replied, one is
-//! honest and passes the write on. The write is then *placed*, and only asks those for its receipt, for as long as the lateness lasts.
+//! honest and passes the write on. The write is then *placed*, and only asks those for its receipt, until the lateness is long past.
 
 use super::{Call, RequestTask};
 use crate::{Client, Now, Question};
 use std::time::Duration;
 
-/// It outlasts the pause until the next call, whose reply may renew it.
-const PROOF_LIFE: Duration = Duration::from_secs(7);
+/// A usual write ends within this. If it were shorter, slow replies would send all late writes on to the other servers together.
+const PROOF_LIFE: Duration = Duration::from_secs(15);
 
 impl<Q: Question> RequestTask<Q> {
     /// `server` has proven that there is no receipt yet, or has shown a header that is too old. `chain_age` is from its reading.
