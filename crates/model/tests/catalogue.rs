@@ -129,6 +129,6 @@ fn a_trailer_with_any_byte_changed_is_refused_or_is_the_only_encoding_of_another
             accepted += 1;
         }
     }
-    // Each of the two secondary indexes has two other states, and rules 3 and 4 have the same encoding.
-    assert_eq!(accepted, 6);
+    // Each of the two secondary indexes has two other states, and rules 3 to 5 have the same encoding.
+    assert_eq!(accepted, 7);
 }

@@ -76,13 +76,15 @@ fn twenty_six_approvals_change_no_server() {
 fn a_block_ends_at_most_one_epoch_and_a_proposal_of_that_block_is_outdated() {
     let mut network = Network::new();
     let [first, second] = [0, 1].map(|n| network.approved(&format!("DROP SERVER '{}'", network.validator(n).public())));
-    let sql = [format!("ENACT '{first}'"), format!("ENACT '{second}'"), "PROPOSE 'Late' AS $$ SET RULES 4 $$".into()];
+    let same_rules = format!("SET RULES {}", Rules::NEWEST.version);
+    let sql =
+        [format!("ENACT '{first}'"), format!("ENACT '{second}'"), format!("PROPOSE 'Late' AS $$ {same_rules} $$")];
     let block = sql.map(|sql| network.sign(0, &sql));
     assert_eq!(network.chain.commit(&block), []);
     let codes = block.map(|transaction| code(&network.chain.receipt(transaction.id()).unwrap()));
     assert_eq!(codes, [COMMITTED, "epoch_has_ended", "epoch_has_ended"]);
     assert_eq!(network.enact(second), "epoch_has_ended");
-    network.pass("SET RULES 4");
+    network.pass(&same_rules);
     assert_eq!(network.chain.trust.epoch(), 2);
 }
 
