@@ -22,7 +22,7 @@ WRITERS = 3
 APPROVALS = 27
 SCHEMA = "CREATE TABLE notes (id BIGINT PRIMARY KEY); CREATE TABLE big (id BIGINT PRIMARY KEY, n BIGINT);"
 # Updating all of these is over the limit on work, so the replay must reject that again.
-BIG_ROWS = 12_000
+BIG_ROWS = 100_000
 DOUBT = "may have been restored"
 
 

@@ -1,4 +1,4 @@
-//! A *publisher* cross-checks once for all clients. It keeps a dated `network.json`, and signs [`Attestation`]s for servers.
+//! A *publisher* cross-checks once for all clients. It keeps a dated `network.json`, and signs [attestations](troth_model::Attestation) for servers.
 //!
 //! A [check] that succeeds gives it a lease: the time for which, by the network's notice, the committee cannot retire.
 //! It signs only while that lasts. `docs/guarantees.md` says whom this stops, and `docs/deploying.md` how to run one.

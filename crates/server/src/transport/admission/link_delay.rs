@@ -24,7 +24,8 @@ const WEIGHT_MIN: f64 = 40.0;
 const MEMORY_S: f64 = 60.0;
 /// A delay that outlasts all that the gate can do is no queue: the visitors are further away. It becomes usual at this pace.
 const DRIFT_PER_S: f64 = 0.02;
-const USUAL_MAX_S: f64 = 0.5;
+/// No link is further away than this, so a longer delay that will not end is a queue all the same.
+const DRIFT_END_S: f64 = 1.0;
 /// No chance makes a handshake so much quicker than usual. The usual one then follows it down.
 const SHORTFALL_MAX_S: f64 = 0.1;
 /// The quickest handshake varies by chance. So many times its mean shortfall from the usual is no sign of a queue.
@@ -99,13 +100,15 @@ impl LinkDelay {
         let excess_s = quickest_s - self.usual_s;
         match restraint {
             Restraint::Some if excess_s > 0.0 => {}
-            Restraint::Utmost if excess_s > 0.0 => self.usual_s += excess_s.min(DRIFT_PER_S * elapsed_s.min(1.0)),
+            Restraint::Utmost if excess_s > 0.0 => {
+                let room_s = (DRIFT_END_S - self.usual_s).max(0.0);
+                self.usual_s += excess_s.min(DRIFT_PER_S * elapsed_s.min(1.0)).min(room_s);
+            }
             _ => {
                 self.weight = self.weight * (-elapsed_s / MEMORY_S).exp() + 1.0;
                 self.usual_s += excess_s / self.weight;
                 self.shortfall_s += ((-excess_s).max(0.0) - self.shortfall_s) / self.weight;
             }
         }
-        self.usual_s = self.usual_s.min(USUAL_MAX_S);
     }
 }

@@ -71,7 +71,9 @@ impl Simulation {
 
 #[test]
 fn visitors_at_any_mix_of_distances_are_all_admitted_while_the_link_has_room() {
-    for (distances, attempts) in [(50..51, 1500.0), (10..400, 1500.0), (10..400, 100.0), (10..400, 10.0)] {
+    for (distances, attempts) in
+        [(50..51, 1500.0), (10..400, 1500.0), (10..400, 100.0), (10..400, 10.0), (600..700, 60.0)]
+    {
         let mut simulation = Simulation::new(distances.clone());
         simulation.run(attempts, 10);
         let outcome = simulation.run(attempts, 120);
