@@ -164,7 +164,8 @@ impl Chain {
     fn take(&mut self, proofs: &[EpochProof]) -> Result<bool, Error> {
         if let Ok(Some(rival)) = self.trust.rival(proofs, self.from) {
             let epoch = rival.header().epoch;
-            let Ok(theirs) = self.trust.as_of(epoch).follow(proofs) else { return Err(Error::RivalEpochs(epoch)) };
+            // No honest address sends proofs that do not hold.
+            let Ok(theirs) = self.trust.as_of(epoch).follow(proofs) else { return Ok(false) };
             let is_theirs_later = match self.trust.check_history(proofs) {
                 Err(Rejection::Restarted(_)) if has_restarted_from(&theirs, &self.trust, epoch) => true,
                 Err(Rejection::Abandoned(_)) if has_restarted_from(&self.trust, &theirs, epoch) => false,
