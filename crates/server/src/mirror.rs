@@ -158,7 +158,7 @@ impl Following<'_> {
                 (true, false) => roster.refresh_after_loss().await?,
                 // The chain may be waiting for it, and `cluster join` has made its file by a survey of all.
                 (false, _) if self.operator.is_some_and(|operator| operator.is_newcomer()) => roster.keep_up().await,
-                (false, true) => roster.refresh().await,
+                (false, true) => roster.try_refresh().await?,
                 (false, false) => roster.refresh_from_all().await?,
             }
             Ok::<_, Error>(())

@@ -518,7 +518,7 @@ impl VoteRecordFolder {
         if self.allows_second_history() && !despite_lost_votes {
             return Err(io::Error::other(
                 "`--despite-lost-votes` has erased the record of this server's votes. To take that back, run `troth disk \
-                 restored` first",
+                 restored` first. To go on with the restart, give that option again",
             ));
         }
         restart_call::revive(self.dir())?;

@@ -20,9 +20,14 @@ const LOOK_ELSEWHERE_EVERY: Duration = Duration::from_secs(10);
 impl Roster {
     /// Asks every known address for later epochs, and reads the validators' addresses if there are any. A rival changes nothing.
     pub async fn refresh(&self) {
-        if let Err(failure) = self.refresh_from(self.trust().epoch(), Awaited::AllIfBehind).await {
+        if let Err(failure) = self.try_refresh().await {
             tracing::error!("{failure}");
         }
+    }
+
+    /// The same, but it fails at a rival.
+    pub async fn try_refresh(&self) -> Result<(), Error> {
+        self.refresh_from(self.trust().epoch(), Awaited::AllIfBehind).await
     }
 
     /// The same for a program without a state, which has nothing to check a proof against but the answers of all. It fails at a rival.
