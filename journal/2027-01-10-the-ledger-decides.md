@@ -17,7 +17,7 @@ For the third time, ordinary imports doubled or dropped money and exited with 0.
 | Nowhere | Every import of a fund with round gifts would be a question. |
 | A flag in the home | It would settle all later questions, such as the one about a colleague's label. |
 | The table: the account has a row beside an older foreign one like it | Built first. Of 96 seeded stories one ended wrong, since two equal gifts of one account look the same if staff have typed one. |
-| That pair, confirmed by the bank's balances | Chosen. The account's own rows must explain that day's change. Each computer is asked once, and a statement with no balances has only the pair. |
+| That pair, confirmed by the bank's balances | Chosen. The account's own rows must explain that day's change. Where they cannot, the home must itself have been told `new`. Each computer is asked once. |
 
 Even then the import asks if the day was complete or has lost a row, or if most of one transaction's rows are lines of the file. The answer `same` is not kept, since the doubt ends with the overlap. It is applied to the table as of the plan's height, or an import's own withdrawals would change which rows it covers.
 
@@ -39,7 +39,7 @@ A statement of 100,000 lines on four servers, once each, with debug builds on a 
 | First import | 7.4 s of processor, 21 s in all | 7.8 s, 19 s |
 | The same file from a second home | 7.4 s, 13 s | 12.9 s, 24 s |
 
-A statement now reads all its owner's rows of its days, and not only those with its constants. That was not measured on a large table.
+A statement that begins with its account's first rows reads all its owner's rows of its days. [Later ones do not](bugs/2027-01-10-bug-UT5-statement-scans-a-shared-table.md).
 
 ## What is left
 

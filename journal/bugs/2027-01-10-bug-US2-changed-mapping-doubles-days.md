@@ -14,4 +14,4 @@ state: fixed
 
 **Test.** `the_rows_of_another_mapping_are_asked_about_whatever_their_age`, `a_correction_that_staff_have_entered_is_not_made_again` and `a_funds_other_account_is_asked_about_once` in `crates/troth/tests/troth/import_accounts.rs`.
 
-**Cost, and what is left.** A statement reads all its owner's rows of its days. `same` must be repeated while exports overlap the foreign rows. In an account that has been told `new`, a few lines like foreign rows are added with only a note, since asking about each would make every import of a busy fund a question.
+**Cost, and what is left.** An account's first statement reads all its owner's rows of its days. `same` must be repeated while exports overlap the foreign rows. In an account that has been told `new`, a few lines like foreign rows are added with only a note, since asking about each would make every import of a busy fund a question.

@@ -37,7 +37,7 @@ pub struct Figures {
     pub has_balances: bool,
     /// The balance before the first day, and after each day.
     pub balances: Option<(Money, BTreeMap<i64, Money>)>,
-    /// What the first may be instead, if lines that are left out at the start have gone another way, or none.
+    /// What the first may be instead, if the oldest lines have no signs or are left out, and went another way or none.
     pub other_openings: Vec<Money>,
     /// `None` unless the stored rows tell how they have moved the balance.
     pub movement: Option<Movement>,
@@ -238,9 +238,9 @@ impl Balances {
         let ends = chains.filter(|chain| chain.is_whole() || !is_in_order).map(|chain| -> Result<Fit, u64> {
             let oldest = usize::from(chain.is_newest_first);
             let reading = chain.end(!self.margins[1 - oldest].stated.is_empty(), self.may_except_other_accounts())?;
-            let (opening, edges) = (chain.edges(&reading).map(|edges| edges[oldest]), chain.possible_edges(&reading));
+            let (opening, edges) = (chain.edges(&reading).map(|edges| edges[oldest]), chain.possible_edges());
             opening.map_or(Ok(()), |_| self.check_margins(&edges))?;
-            let other_openings = edges[oldest].iter().copied().filter(|&it| Some(it) != opening).unique().collect();
+            let other_openings = edges[oldest].clone();
             let direction = chain.direction.map(|n| (&self.directions[n], reading.signs));
             let changes = chain.changes(&reading);
             Ok(Fit { opening, other_openings, changes, sign: chain.sign, direction, gap: reading.gap })
@@ -251,7 +251,8 @@ impl Balances {
             Ok(Fit { opening: Some(opening), other_openings: Vec::new(), changes, sign: 1, direction: None, gap: None })
         });
         let (sound, flaws): (Vec<_>, Vec<u64>) = ends.chain(in_any_order).partition_result();
-        let Some(Fit { opening, other_openings, mut changes, sign, direction, gap }) =
+        let openings = Vec::from_iter(sound.iter().flat_map(|fit| fit.other_openings.iter().map(|&it| (fit.sign, it))));
+        let Some(Fit { opening, mut changes, sign, direction, gap, .. }) =
             sound.into_iter().min_by_key(|it| it.gap.is_some())
         else {
             let signs = unsigned.first().map(|it| {
@@ -269,6 +270,8 @@ impl Balances {
                 signs.unwrap_or_default()
             );
         };
+        let other_openings = openings.into_iter().filter(|it| it.0 == sign && Some(it.1) != opening).map(|it| it.1);
+        let other_openings = other_openings.unique().collect();
         self.sums.keys().for_each(|&day| _ = changes.entry(day).or_default());
         let balances = opening.filter(|_| !changes.contains_key(&None)).map(|opening| {
             let closings = changes.iter().scan(opening, |balance, (day, change)| {

@@ -22,7 +22,7 @@ pub struct Chain {
     /// What each run of lines of one day has moved, with the place of the run before it in its reading.
     runs: Vec<(Option<i64>, Money, Option<usize>)>,
     /// The balances at the top of the file in readings that have since come to the same as a likelier one.
-    other_tops: Vec<(Signs, Money)>,
+    other_tops: Vec<Money>,
     broken_at: Option<u64>,
     /// Some left-out line in the middle of the file has a balance that is not this account's.
     has_foreign_lines: bool,
@@ -154,9 +154,8 @@ impl Chain {
             match self.readings.iter().find(|kept| state(kept) == state(&reading)) {
                 None => self.readings.push(reading),
                 Some(kept) if kept.top != reading.top && reading.gap.is_none() => {
-                    let other = reading.top.map(|top| (reading.signs, top));
                     let has_room = self.other_tops.len() < READINGS_MAX;
-                    self.other_tops.extend(other.filter(|other| has_room && !self.other_tops.contains(other)));
+                    self.other_tops.extend(reading.top.filter(|top| has_room && !self.other_tops.contains(top)));
                 }
                 Some(_) => {}
             }
@@ -192,12 +191,11 @@ impl Chain {
         edges(reading).filter(|_| self.readings.iter().filter(is_rival).all(|it| edges(it) == edges(reading)))
     }
 
-    /// What those may be in any reading of the left-out lines at the two ends.
-    pub fn possible_edges(&self, reading: &Reading) -> [Vec<Money>; 2] {
-        let rivals = self.readings.iter().filter(|it| it.signs == reading.signs && it.gap.is_none());
+    /// What those may be in any reading of the lines at the two ends.
+    pub fn possible_edges(&self) -> [Vec<Money>; 2] {
+        let rivals = self.readings.iter().filter(|it| it.gap.is_none());
         let (mut tops, bottoms): (Vec<_>, _) = rivals.filter_map(|it| Some((it.top?, it.top? + it.moved))).unzip();
-        let merged = self.other_tops.iter().filter(|(signs, _)| signs.is_part_of(reading.signs));
-        tops.extend(merged.map(|(_, top)| top));
+        tops.extend(&self.other_tops);
         [tops, bottoms]
     }
 

@@ -45,10 +45,6 @@ impl Signs {
         Some(if self.outgoing & bit == 0 { 1 } else { -1 })
     }
 
-    pub fn is_part_of(self, other: Self) -> bool {
-        self == Self { known: other.known & self.known, outgoing: other.outgoing & self.known }
-    }
-
     pub fn with(self, value: usize, sign: i128) -> Self {
         let bit = 1u128.checked_shl(value as u32).unwrap_or(0);
         Self { known: self.known | bit, outgoing: self.outgoing | if sign < 0 { bit } else { 0 } }

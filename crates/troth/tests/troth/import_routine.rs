@@ -110,7 +110,7 @@ fn a_funds_other_account_is_asked_about_once_without_balances_too() {
 }
 
 #[test]
-fn a_month_of_gifts_does_not_take_another_computers_payments_for_gifts() {
+fn a_payment_with_no_sign_is_not_taken_for_a_gift_in_the_opening_balance() {
     let by_sign = r#""Value", positive = "donation", negative = "payment""#;
     let mapping = MAPPING.replace(by_sign, "'Type', translate = { Received = 'donation', Paid = 'payment' }");
     let (site, mapping) = (openhand(""), mapping.replace(", absolute = true", ""));
@@ -118,6 +118,8 @@ fn a_month_of_gifts_does_not_take_another_computers_payments_for_gifts() {
         ("home", "30,Ana,Received,25,525"),
         ("laptop", "25,Rent,Paid,100,425 24,Bo,Received,5,430"),
         ("home", "20,Cy,Received,7,437 19,Di,Received,7,444"),
+        // No balance in this file shows which way its first line went.
+        ("home", "15,Rent,Paid,100,344 14,Bo,Received,5,349"),
     ] {
         expect_success(&import_in(&site, home, &mapping, &file("Date,Details,Type,Value,Balance", lines), &[]), &[]);
     }
