@@ -3,6 +3,8 @@
 //! Rows are written as their pages are proven, so a table of any size takes little memory. The whole script is one
 //! transaction, so a dump that was cut short loads nothing.
 
+pub mod names;
+pub mod portable;
 pub mod postgres;
 
 use crate::{
@@ -98,7 +100,8 @@ async fn dump(args: &Args, light_client: &LightClient, out: &mut impl Write) -> 
 
 /// The tables with these `names`, or all that the members have declared. Each has the columns that `SELECT *` shows.
 pub fn exports<'a>(catalogue: &'a Catalogue, names: &[String], has_history: bool) -> Result<Vec<Export<'a>>> {
-    let export = |table| Export::new(table, catalogue.tables(), has_history);
+    let mut taken = names::TakenNames::new(catalogue.tables());
+    let export = |table| Export::new(table, catalogue.tables(), &mut taken, has_history);
     Ok(chosen_tables(catalogue, names)?.into_iter().map(export).collect())
 }
 

@@ -4,8 +4,11 @@
 //! have begun, and records the new height. The replica itself holds all that the next step needs, so a kill at any moment
 //! leaves it whole at an earlier height.
 
+mod ddl;
 mod layout;
+mod password;
 mod psql;
+mod retyping;
 
 use crate::{
     connect,
@@ -58,21 +61,23 @@ struct Replica<'a> {
     held: Option<(Height, String)>,
     /// The history in which that header has been proven to this process.
     proven_in: Option<History>,
-    /// The script that last made the enumerations.
-    enumerations: String,
+    /// The script that last added labels to the enumerations.
+    labels: String,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let database = password::Database::parse(&args.to)?;
+    database.clear_own_command_line(&args.to)?;
     let light_client = args.connect.light_client(Limits::default())?;
-    let mut psql = Psql::connect(&args.to)?;
-    let held =
-        match psql.run(&format!("{}{OPENING}\nSELECT height, header FROM troth.replica;", postgres::SETTINGS))?.pop() {
-            Some(row) => Some((Height(row[0].parse()?), row[1].clone())),
-            None => None,
-        };
+    let mut psql = Psql::connect(&database)?;
+    psql.run(&format!("{}{OPENING}\n{}", postgres::SETTINGS, postgres::CREATE_COLLATION))?;
+    let held = match psql.run("SELECT height, header FROM troth.replica;")?.pop() {
+        Some(row) => Some((Height(row[0].parse()?), row[1].clone())),
+        None => None,
+    };
+    retyping::collate(&mut psql)?;
     let layout = Layout::read(&mut psql)?;
-    let mut replica =
-        Replica { args: &args, light_client, psql, layout, held, proven_in: None, enumerations: String::new() };
+    let mut replica = Replica { args: &args, light_client, psql, layout, held, proven_in: None, labels: String::new() };
     dump::finish(replica.follow())
 }
 
@@ -112,15 +117,15 @@ impl Replica<'_> {
         let header = self.newest_header().await?;
         let catalogue = self.light_client.catalogue();
         let exports = dump::exports(&catalogue, &self.args.tables, false)?;
-        let enumerations = layout::enumerations(&exports);
-        if enumerations != self.enumerations {
-            self.psql.run(&enumerations)?;
-            self.enumerations = enumerations;
+        let labels = self.layout.adding_labels(&exports, &catalogue);
+        if labels != self.labels {
+            self.psql.run(&labels)?;
+            self.labels = labels;
         }
+        retyping::widen(&mut self.layout, &exports, &catalogue, &mut self.psql)?;
 
         writeln!(self.psql, "BEGIN;")?;
-        let layout = Layout::of(&exports, &catalogue);
-        let mut unfilled = layout.replace(&self.layout, &exports, &mut self.psql)?;
+        let (layout, mut unfilled) = self.layout.follow(&exports, &catalogue, &mut self.psql)?;
         let last = self.held.as_ref().map(|(height, _)| Version::end_of(*height).0);
         // An erasure makes no new version.
         if let Some(last) = last.filter(|_| catalogue.find(ERASURES).is_some()) {

@@ -1,12 +1,13 @@
 //! One connection to PostgreSQL, through `psql`. So passwords, TLS and service files work as they do for its other clients.
 
+use super::password::Database;
 use anyhow::{Context, Result, bail};
 use std::{
     io::{self, BufRead, BufReader, BufWriter, Write},
     process::{Child, ChildStdin, ChildStdout, Command, Stdio},
 };
 
-/// No query prints such a line, since all text is asked for in hex.
+/// No query prints such a line, since text is asked for in hex, or after a tab.
 const DONE: &str = "done";
 const STOPPED: &str = "psql has stopped, for the reason above";
 
@@ -18,9 +19,10 @@ pub struct Psql {
 }
 
 impl Psql {
-    pub fn connect(database: &str) -> Result<Self> {
+    pub fn connect(database: &Database) -> Result<Self> {
         let mut command = Command::new("psql");
-        command.args(["-XAtq", "-v", "ON_ERROR_STOP=1", "--dbname", database]);
+        command.args(["-XAtq", "-v", "ON_ERROR_STOP=1", "--dbname", &database.address]);
+        database.give_password_to(&mut command);
         let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let mut process = spawned.context("cannot run psql; install PostgreSQL's client")?;
         let (input, output) = process.stdin.take().zip(process.stdout.take()).expect("both are piped");
@@ -29,13 +31,19 @@ impl Psql {
 
     /// Waits until all that was written has run, and then `sql`. Returns the rows that those have given.
     pub fn run(&mut self, sql: &str) -> Result<Vec<Vec<String>>> {
+        let mut printed = Vec::new();
+        self.run_into(sql, &mut printed)?;
+        Ok(String::from_utf8(printed)?.lines().map(|line| line.split('|').map(String::from).collect()).collect())
+    }
+
+    /// The same, but it passes on all that psql prints.
+    pub fn run_into(&mut self, sql: &str, out: &mut impl Write) -> Result<()> {
         writeln!(self, "{sql}\n\\echo {DONE}")?;
         self.flush()?;
-        let mut rows = Vec::new();
         for line in (&mut self.output).lines() {
             match line? {
-                line if line == DONE => return Ok(rows),
-                line => rows.push(line.split('|').map(String::from).collect()),
+                line if line == DONE => return Ok(()),
+                line => writeln!(out, "{line}")?,
             }
         }
         self.process.wait()?;

@@ -6,13 +6,13 @@ use std::process::Command;
 
 pub const ODD: &str = "\"o'dd \"\"$q0$; \\! echo\n--\"";
 
-fn dump(site: &Site, options: &[&str]) -> String {
+pub fn dump(site: &Site, options: &[&str]) -> String {
     let dumped = site.run(&[&["dump", "--network", "net/network.json", "--home", "home"], options].concat());
     assert_eq!(dumped.code, 0, "{}", dumped.stderr);
     dumped.stdout
 }
 
-fn load(site: &Site, script: &str) -> (Server, Said) {
+pub fn load(site: &Site, script: &str) -> (Server, Said) {
     let postgres = Server::start();
     site.write("dump.sql", script);
     let mut psql = Command::new("psql");
@@ -189,4 +189,60 @@ fn what_is_erased_through_the_proxy_is_in_no_dump() {
     let history = load(&site, &dump(&site, &["--history", "--table", "t", "--table", "troth_erasures"])).0;
     assert_eq!(ask(&history, "SELECT id, name, n FROM t ORDER BY id, n").ok(), "1||5\n1||7\n2|Bo|6\n");
     assert_eq!(ask(&history, "SELECT count(*) FROM troth_erasures").ok(), "2\n");
+}
+
+#[test]
+fn no_name_or_label_costs_a_dump_its_rows_or_a_key() {
+    let (label, long) = ("Пожертвование на уставную деятельность", "n".repeat(63));
+    let site = site_on(&format!(
+        "CREATE TYPE purpose AS ENUM ('gift', '{label}'); CREATE TYPE {long} AS ENUM ('a');
+        CREATE TABLE gift (id SERIAL PRIMARY KEY, p purpose CHECK (p >= 'gift'), a INT, CONSTRAINT same UNIQUE (a));
+        CREATE TABLE gift_id_seq (id INT PRIMARY KEY, a INT, b INT, CONSTRAINT same UNIQUE (a), CONSTRAINT gift UNIQUE (b));
+        CREATE TABLE gift_pkey (id INT PRIMARY KEY);
+        CREATE TABLE {long} (id SERIAL PRIMARY KEY, a {long} UNIQUE, b INT UNIQUE CHECK (b > 0) CHECK (b < 9))"
+    ));
+    site.sql(&format!("INSERT INTO gift (p) VALUES ('{label}')")).expect("committed");
+    let (postgres, loaded) = load(&site, &dump(&site, &[]));
+    assert_eq!((loaded.ok(), &*loaded.err), ("", ""));
+    assert_eq!(ask(&postgres, "TABLE gift").ok(), format!("1|{label}|\n"));
+    let counts = "SELECT count(*), count(*) FILTER (WHERE indisunique) FROM pg_index JOIN pg_class ON oid = indrelid
+        WHERE relnamespace = 'public'::regnamespace";
+    assert_eq!(ask(&postgres, counts).ok(), "9|9\n");
+    let refused =
+        Proxy::start(&site, &KEY).psql(&format!("PROPOSE 'a' AS $$ALTER TYPE purpose ADD VALUE '{label}!'$$"));
+    assert!(refused.err.contains("a label has at most 63 bytes"), "{}", refused.err);
+}
+
+/// Makes the server's database anew, with the collation of a language.
+pub fn make_english(postgres: &Server) {
+    let create = "CREATE DATABASE postgres TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-GB'";
+    let url = postgres.url().replace("///postgres", "///template1");
+    said(Command::new("psql").args(["-Xq", &url, "-c", "DROP DATABASE postgres", "-c", create])).ok();
+}
+
+#[test]
+fn a_dump_compares_text_as_the_ledger_does_and_heeds_no_time_limit() {
+    let site = site_on("CREATE TABLE t (id INT PRIMARY KEY, code CHAR(1) CHECK (code BETWEEN 'A' AND 'Z'), name TEXT)");
+    site.sql("INSERT INTO t VALUES (1, 'A', 'Zoe'), (2, 'B', 'de Vries'), (3, 'C', 'Émile')").expect("committed");
+    let postgres = Server::start();
+    make_english(&postgres);
+    let slow = dump(&site, &[]).replace("\nCOMMIT;", "\nSELECT pg_sleep(6);\nCOMMIT;");
+    site.write("dump.sql", slow);
+    let mut psql = Command::new("psql");
+    psql.env("PGOPTIONS", "-c statement_timeout=5s").args(["-Xq", "-v", "ON_ERROR_STOP=1", &postgres.url(), "-f"]);
+    said(psql.arg(site.path("dump.sql"))).ok();
+    let query = "SELECT lower(name), name ILIKE 'é%' FROM t ORDER BY name";
+    assert_eq!(ask(&postgres, query).ok(), Proxy::start(&site, &[]).psql(query).ok());
+    assert!(ask(&postgres, "INSERT INTO t VALUES (4, 'b', '')").err.contains("check"));
+}
+
+#[test]
+fn a_full_disk_fails_the_load_and_leaves_out_no_constraint() {
+    let site = site_on("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE UNIQUE INDEX ON t (n)");
+    let full = "CREATE FUNCTION fail() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
+        CREATE EVENT TRIGGER fail ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION fail();\nDO $q";
+    let script = dump(&site, &[]).replacen("DO $q", full, 1);
+    let (postgres, loaded) = load(&site, &script);
+    assert!(loaded.err.contains("disk_full"), "{}", loaded.err);
+    assert!(ask(&postgres, "TABLE t").err.contains("does not exist"));
 }
