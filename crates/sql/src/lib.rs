@@ -67,7 +67,7 @@ pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, S
 pub use provenance::{Planned, Provenance, Sql};
 pub use pushdown::scans_fit_in_request;
 pub use relation::Compound;
-pub use schema::{Schema, change_of_schema};
+pub use schema::{Schema, change_of_schema, has_same_view};
 pub use split::Splitter;
 pub use total::Total;
 pub use write_check::{Effects, Violation, WriteCheck};

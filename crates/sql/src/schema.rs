@@ -11,6 +11,7 @@ mod materialized;
 mod proposal;
 mod table;
 mod types;
+mod views;
 
 use std::collections::BTreeSet;
 
@@ -26,6 +27,7 @@ use crate::{Dialect, SqlError, Zone, bind, grammar};
 pub use proposal::change_of_schema;
 pub(crate) use proposal::schema_change;
 pub(crate) use types::built_in_type;
+pub use views::has_same_view;
 
 /// A catalogue in the making. Later files may use the types and tables of earlier ones.
 #[derive(Clone, Debug)]
@@ -34,6 +36,8 @@ pub struct Schema {
     tables: Vec<Table>,
     enumerations: Vec<Type>,
     annotations: Annotations,
+    /// The names that the file being read gives to indexes. The index of a UNIQUE takes another.
+    index_names: BTreeSet<String>,
     is_proposal: bool,
     /// That of the session which proposes a change.
     zone: Zone,
@@ -58,6 +62,7 @@ impl Schema {
             tables: system::tables(),
             enumerations: Vec::new(),
             annotations: Annotations::default(),
+            index_names: BTreeSet::new(),
             is_proposal: false,
             zone: Zone::Utc,
         }
@@ -65,7 +70,8 @@ impl Schema {
 
     /// Adds all of one file's definitions, or none.
     pub fn read(&mut self, text: &str) -> Result<(), SqlError> {
-        *self = self.clone().with(&grammar::without_dump_spellings(text)).map_err(|mistake| mistake.within(text))?;
+        let text = grammar::without_dump_spellings(text);
+        *self = self.clone().with(&text).map_err(|mistake| mistake.within(&text))?;
         Ok(())
     }
 
@@ -77,6 +83,11 @@ impl Schema {
         let dialect = if self.rules.reserves_transaction_words { Dialect::V2 } else { Dialect::V1 };
         let mut definitions = grammar::definitions(dialect, text)?;
         grammar::gather_primary_keys(&mut definitions);
+        let names = definitions.iter().filter_map(|definition| match definition {
+            Definition::Index(index) if !index.if_not_exists => index.name.as_ref(),
+            _ => None,
+        });
+        self.index_names = names.map(|name| name.text.clone()).collect();
         for definition in &definitions {
             self.annotate(definition, text)?;
             self.define(definition)?;
@@ -111,8 +122,18 @@ impl Schema {
         if let Some(repeated) = written.iter().find(|label| !seen.insert(&label.text)) {
             return Err(taken("label", repeated));
         }
+        written.iter().try_for_each(|label| self.check_label(label))?;
         let labels = Vec::from_iter(written.iter().map(|label| label.text.clone())).into();
         self.enumerations.push(Type::Enum { name: name.text.clone(), labels });
+        Ok(())
+    }
+
+    /// PostgreSQL refuses a longer label. A schema file may still have one, since it must give the catalogue that it always has.
+    fn check_label(&self, label: &Name) -> Checked<()> {
+        if self.is_proposal && label.text.len() > Catalogue::NAME_BYTES_MAX {
+            let problem = format!("a label has at most {} bytes", Catalogue::NAME_BYTES_MAX);
+            return Err(label.span.mistake(problem, "use a shorter one").of(ErrorKind::InvalidArgument));
+        }
         Ok(())
     }
 

@@ -1,21 +1,20 @@
-//! Finds the next statement on the way from one schema to another. Tables, columns and views are matched by their names.
+//! Finds the next statement on the way from one schema to another.
 //!
 //! What is unwanted goes first, so that its names are free and nothing depends on a column that is to change.
 
-use super::statements::{self, add_rule, create_view, indexes, is_required, type_name};
+use super::{
+    comparison::{Schemas, tables},
+    statements::{self, add_rule, create_view, indexes, is_required, type_name},
+};
 use crate::dump::postgres::literal;
 use anyhow::{Result, ensure};
 use troth_model::{Catalogue, Column, Comment, RuleKind, Table, Type};
 use troth_sql::{quoted_name, spell};
 
-struct Schemas<'a> {
-    now: &'a Catalogue,
-    wanted: &'a Catalogue,
-}
-
 /// The statements that remove one difference. All but the last declare the types that it needs.
-pub fn first(now: &Catalogue, wanted: &Catalogue) -> Result<Option<Vec<String>>> {
-    let schemas = Schemas { now, wanted };
+///
+/// It passes over a difference that no statement can remove, which is left to [`Schemas::differences_of_tables`].
+pub fn first(schemas: Schemas) -> Result<Option<Vec<String>>> {
     for (now, wanted) in schemas.pairs() {
         let key = |table: &Table| spell::names(table, &table.primary_key);
         ensure!(key(now) == key(wanted), "the primary key of {} cannot change; copy its rows to a new table", now.name);
@@ -26,41 +25,14 @@ pub fn first(now: &Catalogue, wanted: &Catalogue) -> Result<Option<Vec<String>>>
         .or_else(|| schemas.missing_rule_or_index().or_else(|| schemas.missing_annotation()).map(alone)))
 }
 
-fn tables(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {
-    catalogue.tables().iter().filter(|table| table.is_alterable())
-}
-
 fn alter(table: &Table, action: String) -> String {
     format!("ALTER TABLE {} {action}", quoted_name(&table.name))
 }
 
-/// The first of `own` that has no match among `others`, each of which matches only once.
-fn surplus<T>(own: impl Iterator<Item = (String, T)>, others: impl Iterator<Item = (String, T)>) -> Option<T> {
-    let mut others = Vec::from_iter(others.map(|(text, _)| text));
-    let mut unmatched =
-        own.filter(|(text, _)| others.iter().position(|it| it == text).map(|n| others.remove(n)).is_none());
-    unmatched.next().map(|(_, item)| item)
-}
-
-fn rules<'a>(table: &'a Table, catalogue: &'a Catalogue) -> impl Iterator<Item = (String, &'a troth_model::Rule)> {
-    table.all_rules().filter_map(|rule| Some((add_rule(rule, table, catalogue, None)?, rule)))
-}
-
-fn spelt_indexes(table: &Table) -> impl Iterator<Item = (String, &troth_model::Index)> {
-    indexes(table).map(|index| (statements::index(table, index), index))
-}
-
-impl<'a> Schemas<'a> {
-    /// The tables that both have.
-    fn pairs(&self) -> impl Iterator<Item = (&'a Table, &'a Table)> {
-        tables(self.wanted).filter_map(|wanted| Some((tables(self.now).find(|now| now.name == wanted.name)?, wanted)))
-    }
-
+impl Schemas<'_> {
     fn unwanted(&self) -> Option<String> {
         let (now, wanted) = (self.now, self.wanted);
-        let is_wanted =
-            |view| wanted.annotations().listed_views().any(|it| create_view(it, wanted) == create_view(view, now));
-        if let Some(view) = now.annotations().listed_views().find(|view| !is_wanted(view)) {
+        if let Some(view) = self.views().unwanted.first() {
             return Some(format!("DROP {} {} CASCADE", statements::kind_of_view(view, now), quoted_name(&view.name)));
         }
         if let Some(table) = tables(now).find(|table| wanted.find(&table.name).is_none()) {
@@ -68,16 +40,15 @@ impl<'a> Schemas<'a> {
         }
         // A foreign key goes before the UNIQUE that it refers to.
         let rule = [true, false].into_iter().find_map(|is_key| {
-            let is_due =
-                |(_, rule): &(String, &troth_model::Rule)| matches!(rule.kind, RuleKind::References { .. }) == is_key;
             self.pairs().find_map(|(own, other)| {
-                let rule = surplus(rules(own, now).filter(is_due), rules(other, wanted))?;
+                let mut rules = self.rules(own, other).unwanted.into_iter();
+                let rule = rules.find(|rule| matches!(rule.kind, RuleKind::References { .. }) == is_key)?;
                 Some(alter(own, format!("DROP CONSTRAINT {}", quoted_name(&rule.name))))
             })
         });
         rule.or_else(|| {
             self.pairs().find_map(|(own, other)| {
-                if let Some(index) = surplus(spelt_indexes(own), spelt_indexes(other)) {
+                if let Some(index) = self.indexes(own, other).unwanted.first() {
                     return Some(format!("DROP INDEX {}", quoted_name(&index.name)));
                 }
                 let (_, column) = own.visible_columns().find(|(_, column)| other.column(&column.name).is_none())?;
@@ -90,7 +61,7 @@ impl<'a> Schemas<'a> {
         tables(self.wanted).flat_map(Table::declared).find_map(|column| {
             let Type::Enum { name, labels } = &column.kind else { return None };
             let known = Type::enumeration_in(self.now.tables(), name)?.labels();
-            let label = labels.iter().find(|label| !known.contains(label))?;
+            let label = labels.strip_prefix(known)?.first()?;
             Some(format!("ALTER TYPE {} ADD VALUE {}", quoted_name(name), literal(label)))
         })
     }
@@ -102,13 +73,16 @@ impl<'a> Schemas<'a> {
                 let (old, required) = (&now.columns[id.index()], is_required(wanted, wanted_id));
                 let action = if type_name(&old.kind) != type_name(&new.kind) {
                     format!("TYPE {}", type_name(&new.kind))
+                } else if old.is_identity() != new.is_identity() {
+                    return None;
                 } else if spell::default(old) != spell::default(new) {
                     spell::default(new).map_or("DROP DEFAULT".into(), |default| format!("SET DEFAULT {default}"))
                 } else if is_required(now, id) != required {
                     if required { "SET NOT NULL" } else { "DROP NOT NULL" }.into()
-                } else if wanted.is_erasable_by_owner(wanted_id) && !now.is_erasable_by_owner(id) {
-                    let is_salted = wanted.erasable(wanted_id).is_some_and(|it| it.salt.is_some());
-                    if is_salted { "SET ERASABLE" } else { "SET ERASABLE WITHOUT SALT" }.into()
+                } else if let Some(words) = statements::erasability(wanted, wanted_id)
+                    && ![Some(words), Some("ERASABLE")].contains(&statements::erasability(now, id))
+                {
+                    format!("SET {words}")
                 } else {
                     return None;
                 };
@@ -148,15 +122,19 @@ impl<'a> Schemas<'a> {
     fn missing_rule_or_index(&self) -> Option<String> {
         let rule = |is_unique: bool| {
             self.pairs().find_map(|(now, wanted)| {
-                let due = rules(wanted, self.wanted).filter(|(_, rule)| rule.kind.is_unique() == is_unique);
-                let rule = surplus(due, rules(now, self.now))?;
+                let rule = self.rules(now, wanted).missing.into_iter().find(|it| it.kind.is_unique() == is_unique)?;
                 let is_free = now.all_rules().all(|own| own.name != rule.name) && self.is_free(&rule.name);
-                add_rule(rule, wanted, self.wanted, is_free.then_some(&rule.name))
+                let name = is_free.then_some(&*rule.name);
+                let own_index = indexes(wanted).find(|index| is_unique && index.name == rule.name);
+                match own_index.map(|index| statements::included(wanted, index)).filter(|it| !it.is_empty()) {
+                    Some(included) => Some(statements::unique_index(rule, wanted, name) + &included),
+                    None => add_rule(rule, wanted, self.wanted, name),
+                }
             })
         };
         let index = || {
             self.pairs().find_map(|(now, wanted)| {
-                let index = surplus(spelt_indexes(wanted), spelt_indexes(now))?;
+                let index = *self.indexes(now, wanted).missing.first()?;
                 let name = if self.is_free(&index.name) { quoted_name(&index.name) + " " } else { String::new() };
                 Some(format!("CREATE INDEX {name}ON {} {}", quoted_name(&now.name), statements::index(wanted, index)))
             })
@@ -171,7 +149,7 @@ impl<'a> Schemas<'a> {
 
     fn missing_annotation(&self) -> Option<String> {
         let (now, wanted) = (self.now.annotations(), self.wanted.annotations());
-        if let Some(view) = wanted.listed_views().find(|view| now.view(&view.name).is_none()) {
+        if let Some(view) = self.views().missing.first() {
             return Some(create_view(view, self.wanted));
         }
         let is_shown = |it: &&Comment| match self.wanted.find(&it.relation) {

@@ -26,12 +26,20 @@ pub fn is_required(table: &Table, id: ColumnId) -> bool {
 /// The table with its columns and its primary key alone.
 pub fn create_table(table: &Table) -> String {
     let columns = table.visible_columns().map(|(id, it)| format!("\n    {},", column(it, is_required(table, id))));
-    let (key, included) = (spell::names(table, &table.primary_key), included(table, &table.indexes[0]));
-    format!(
-        "CREATE TABLE {} ({}\n    PRIMARY KEY ({key}){included}\n)",
-        quoted_name(&table.name),
-        String::from_iter(columns)
-    )
+    let (name, key) = (quoted_name(&table.name), primary_key(table, true));
+    format!("CREATE TABLE {name} ({}\n    PRIMARY KEY {key}\n)", String::from_iter(columns))
+}
+
+/// What follows PRIMARY KEY.
+pub fn primary_key(table: &Table, has_include: bool) -> String {
+    let included = if has_include { included(table, &table.indexes[0]) } else { String::new() };
+    format!("({}){included}", spell::names(table, &table.primary_key))
+}
+
+/// What follows SET, if a row's owner may erase the column.
+pub fn erasability(table: &Table, id: ColumnId) -> Option<&'static str> {
+    let is_salted = table.erasable(id).is_some_and(|it| it.salt.is_some());
+    table.is_erasable_by_owner(id).then_some(if is_salted { "ERASABLE" } else { "ERASABLE WITHOUT SALT" })
 }
 
 /// What follows the table's name in CREATE INDEX.
@@ -39,16 +47,23 @@ pub fn index(table: &Table, index: &Index) -> String {
     format!("({}){}{}", describe::key(table, index), included(table, index), describe::condition(table, index))
 }
 
+/// The same without its INCLUDE.
+pub fn bare_index(table: &Table, index: &Index) -> String {
+    format!("({}){}", describe::key(table, index), describe::condition(table, index))
+}
+
 /// The indexes that CREATE INDEX can make.
 pub fn indexes(table: &Table) -> impl Iterator<Item = &Index> {
     table.indexes.iter().skip(1).filter(|index| !index.is_dropped() && !index.is_view())
 }
 
-fn included(table: &Table, index: &Index) -> String {
+pub fn included(table: &Table, index: &Index) -> String {
     let parts = index.parts(table).unwrap_or_default();
     let is_implied = |id: ColumnId| {
         id == ColumnId::SINCE
             || table.primary_key.contains(&id)
+            || table.dropped_columns().any(|dropped| dropped == id)
+            || *index == table.indexes[0] && table.columns[id.index()].is_identity()
             || parts.iter().flat_map(|part| part.terms()).map(Term::column).any(|own| own == id)
             || index.condition.iter().any(|condition| condition.mentions(id))
     };
@@ -60,7 +75,7 @@ fn included(table: &Table, index: &Index) -> String {
 
 /// The statement that adds `rule`, perhaps under a `name`. It is `None` for a rule that is part of another, or of a column.
 pub fn add_rule(rule: &Rule, table: &Table, catalogue: &Catalogue, name: Option<&str>) -> Option<String> {
-    let (own, name) = (quoted_name(&table.name), name.map(quoted_name));
+    let own = quoted_name(&table.name);
     let constraint = match &rule.kind {
         RuleKind::System | RuleKind::Actions(_) => return None,
         kind if table.visible_columns().any(|(id, _)| *kind == RuleKind::not_null(id)) => return None,
@@ -70,8 +85,7 @@ pub fn add_rule(rule: &Rule, table: &Table, catalogue: &Catalogue, name: Option<
             return Some(format!("REVOKE UPDATE ({}) ON {own} FROM PUBLIC", spell::names(table, &[*column])));
         }
         RuleKind::UniqueIgnoringCase { .. } | RuleKind::UniqueIgnoringUnicodeCase { .. } => {
-            let name = name.map_or(String::new(), |name| name + " ");
-            return Some(format!("CREATE UNIQUE INDEX {name}ON {own} ({})", spell::unique_key(table, &rule.kind)));
+            return Some(unique_index(rule, table, name));
         }
         RuleKind::OwnedBy(column) => format!("OWNED BY ({})", spell::names(table, &[*column])),
         RuleKind::References { .. } => {
@@ -79,8 +93,13 @@ pub fn add_rule(rule: &Rule, table: &Table, catalogue: &Catalogue, name: Option<
         }
         _ => describe::rule(rule, table, catalogue.tables()),
     };
-    let name = name.map_or(String::new(), |name| format!("CONSTRAINT {name} "));
+    let name = name.map_or(String::new(), |name| format!("CONSTRAINT {} ", quoted_name(name)));
     Some(format!("ALTER TABLE {own} ADD {name}{constraint}"))
+}
+
+pub fn unique_index(rule: &Rule, table: &Table, name: Option<&str>) -> String {
+    let name = name.map_or(String::new(), |name| quoted_name(name) + " ");
+    format!("CREATE UNIQUE INDEX {name}ON {} ({})", quoted_name(&table.name), spell::unique_key(table, &rule.kind))
 }
 
 pub fn create_view(view: &View, catalogue: &Catalogue) -> String {

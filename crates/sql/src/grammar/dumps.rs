@@ -25,9 +25,44 @@ const LISTS: [(&str, &str); 6] = [
     ("])", " )"),
 ];
 
-/// `text` without the two things in a dump that cannot be cut into tokens: psql's `\restrict` lines, and arrays that stand for
-/// `IN`. All else stays in its place, so errors point into the file. Any other text is returned as it is.
+/// The other spellings of a dump, as tokens, with what stands for each here. No valid text of Troth's has any of them.
+const PHRASES: [(&[&str], &str); 7] = [
+    (&["~~"], "LIKE"),
+    (&["!~~"], "NOT LIKE"),
+    (&["~~*"], "ILIKE"),
+    (&["!~~*"], "NOT ILIKE"),
+    // A literal takes the type of the CHAR that it meets.
+    (&["::", "bpchar"], ""),
+    // A new network has no rows to check.
+    (&[")", "NOT", "VALID", ";"], ");"),
+    // `troth dump` gives this to text, so that PostgreSQL compares it as Troth does.
+    (&["COLLATE", "public", ".", "troth_text"], ""),
+];
+
+/// `text` with Troth's spellings in place of those that only a dump has. Every line stays in its place, so errors point into the
+/// file. Any other text is returned as it is.
 pub fn without_dump_spellings(text: &str) -> Cow<'_, str> {
+    let text = without_arrays_and_restrictions(text);
+    let Ok(tokens) = token::tokens(&text) else { return text };
+    let (mut plain, mut end) = (String::new(), 0);
+    for (place, first) in tokens.iter().enumerate() {
+        let is_here = |phrase: &[&str]| {
+            tokens[place..].iter().map(|token| token.text).take(phrase.len()).eq(phrase.iter().copied())
+        };
+        let Some((phrase, own)) = PHRASES.iter().find(|(phrase, _)| is_here(phrase)) else { continue };
+        if *first == "::" && tokens[..place].last().is_none_or(|cast| cast.kind != Kind::Text) {
+            continue;
+        }
+        let span = first.span.start..tokens[place + phrase.len() - 1].span.end;
+        plain.extend([&text[end..span.start], " ", own, " "]);
+        plain.extend(text[span.clone()].matches('\n'));
+        end = span.end;
+    }
+    if end == 0 { text } else { (plain + &text[end..]).into() }
+}
+
+/// `text` without the two things in a dump that cannot be cut into tokens: psql's `\restrict` lines, and arrays that stand for `IN`.
+fn without_arrays_and_restrictions(text: &str) -> Cow<'_, str> {
     if token::tokens(text).is_ok() {
         return text.into();
     }
@@ -55,6 +90,7 @@ pub fn without_dump_spellings(text: &str) -> Cow<'_, str> {
 pub fn ignored(input: &mut Input) -> Parsed<()> {
     let setting = ("set", label.verify(|name| SETTINGS.split_ascii_whitespace().any(|known| known == name.text)));
     let relation = alt(("table", "view", "type", "sequence", "schema", preceded("materialized", "view")));
+    let collation = ("collation", "public", ".", "troth_text");
     alt((
         setting.void(),
         (
@@ -69,6 +105,7 @@ pub fn ignored(input: &mut Input) -> Parsed<()> {
         ("alter", relation, opt(super::schema), super::name, "owner", "to").void(),
         ("alter", "sequence", table_name, "owned", "by").void(),
         ("comment", "on", "schema").void(),
+        (alt(("create", "alter")), collation).void(),
         ("create", "sequence", table_name, sequence_options, winnow::combinator::peek(symbol(";"))).void(),
     ))
     .parse_next(input)?;

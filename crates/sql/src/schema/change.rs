@@ -101,6 +101,7 @@ impl Schema {
         if old.labels().contains(&label.text) {
             return if *if_not_exists { Ok(None) } else { Err(taken("label", label)) };
         }
+        self.check_label(label)?;
         if let Some(neighbour) = before.as_ref().or(after.as_ref().filter(|one| old.labels().last() != Some(&one.text)))
         {
             let problem = "a new label can only come last, since rows hold labels by their places";

@@ -2,7 +2,7 @@
 
 use troth_model::{Balance, ColumnId, KeyPart, ReferentialActions, RuleKind, Rules, Table, TableId, Term, Type};
 
-use super::{Schema, fresh_name, refuse_system_name, taken};
+use super::{Schema, fresh_name, is_named, refuse_system_name, taken};
 use crate::bind::{Binder, find_column, find_columns, find_table};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{AlterTable, Constraint, Name, Rule};
@@ -83,7 +83,12 @@ impl Schema {
             }
             Rule::Unique(names) => {
                 let columns = find_columns(table, names)?;
-                self.add_index(table, None, &plain_key(&columns), &[], None, *span)?;
+                let is_taken = |name: &str| {
+                    let is_own = table.indexes.iter().any(|index| is_named(index, name));
+                    is_own || self.has_index(name) || self.index_names.contains(name)
+                };
+                let name = Name { text: fresh_name(table, &columns, "idx", is_taken), span: *span };
+                self.add_index(table, Some(&name), &plain_key(&columns), &[], None, *span)?;
                 (vec![RuleKind::Unique(columns.clone())], columns, "key")
             }
             Rule::ForeignKey { columns, table: parent, references, actions } => {

@@ -3,18 +3,16 @@
 //! As in PostgreSQL, an object takes its own indexes and constraints with it, and views and foreign keys only with CASCADE. Each
 //! of those becomes an edit of its own, so the members see all that they approve.
 
-use std::sync::Arc;
-
 use troth_model::{
     Alteration, Catalogue, ColumnId, Dependency, Era, Renaming, RuleKind, SchemaChange, SchemaEdit, Table, TableId,
     ViewId,
 };
 
 use super::proposal::Draft;
+use super::views::plan_of_view;
 use crate::bind::find_column;
 use crate::error::{Checked, ErrorKind, Mistake};
 use crate::syntax::Name;
-use crate::{Command, quoted_name};
 
 impl Draft<'_> {
     pub fn drop_tables(&mut self, names: &[Name], if_exists: bool, cascade: bool) -> Checked<()> {
@@ -133,18 +131,7 @@ impl Draft<'_> {
 /// The views that mean something else once they have lost the way to `dependency`.
 fn dependent_views(before: &Catalogue, dependency: Dependency) -> Vec<String> {
     let after = before.with_views_unbound_from(dependency);
-    let plan =
-        |name: &str, catalogue| match crate::parse(&format!("SELECT * FROM {}", quoted_name(name)), &[], catalogue) {
-            Ok(Command::Select(mut plan)) => {
-                // A compound plan holds its whole catalogue, which is no part of what it means.
-                plan.compound
-                    .iter_mut()
-                    .filter_map(Arc::get_mut)
-                    .for_each(|compound| compound.catalogue = before.clone());
-                Some(plan)
-            }
-            _ => None,
-        };
+    let plan = |name: &str, catalogue| plan_of_view(name, catalogue, before);
     let names = before.annotations().listed_views().map(|view| &view.name);
     names.filter(|name| plan(name, before) != plan(name, &after)).cloned().collect()
 }

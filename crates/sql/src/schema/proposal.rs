@@ -57,6 +57,7 @@ impl Draft<'_> {
             tables,
             enumerations: self.enumerations.clone(),
             annotations: self.catalogue.annotations().clone(),
+            index_names: Default::default(),
             is_proposal: true,
             zone: self.zone,
         }

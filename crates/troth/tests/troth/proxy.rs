@@ -14,6 +14,7 @@ mod old_catalogues;
 mod orms;
 mod replica;
 mod restarts;
+mod schema_diff;
 mod scripts;
 mod settings;
 mod transactions;
