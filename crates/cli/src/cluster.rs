@@ -329,11 +329,14 @@ fn found(
 
 /// Returns the first catalogue of a network that gives so many `seconds` of notice.
 fn with_notice(catalogue: Catalogue, seconds: u16) -> Result<Catalogue> {
-    // A clone has the table already if its original did, and begins with that network's first period.
-    if seconds == 0 || !catalogue.rules().gives_notice || Notice::table_in(&catalogue).is_some() {
-        return Ok(catalogue);
+    match Notice::table_in(&catalogue) {
+        _ if seconds == 0 || !catalogue.rules().gives_notice => Ok(catalogue),
+        // A clone has the table already if its original did, and `clone::catalogue` has chosen its period.
+        Some((_, Notice { seconds: 0, .. })) => clone::with_first_period(&catalogue, seconds),
+        Some(_) => Ok(catalogue),
+        None => Notice::add_table(&catalogue, seconds)
+            .context("with the table of notices, the schema is too large; declare less"),
     }
-    Notice::add_table(&catalogue, seconds).context("with the table of notices, the schema is too large; declare less")
 }
 
 impl Contents {
@@ -344,6 +347,14 @@ impl Contents {
 
     /// The catalogue that `network` should have been founded with, by this release or an earlier one.
     fn catalogue_expected_of(&self, network: &Network, rules: &'static Rules) -> Result<Catalogue> {
+        if let Some(original) = self.source.original()?.filter(|_| self.notice.is_none())
+            && let Some((_, first)) = Notice::table_in(original.catalogue())
+            && original.catalogue().hash() == network.founding.catalogue
+        {
+            // Troth 0.3.0 gave a clone its original's first period, whatever had been set since.
+            show::note(&format!("This clone gives {} seconds of notice, as its original did at first.", first.seconds));
+            return Ok(original.catalogue().clone());
+        }
         if self.schema.is_empty() && rules == Rules::V2 {
             let earlier = default_catalogue_without_names()?;
             if earlier.hash() == network.founding.catalogue {
@@ -357,7 +368,7 @@ impl Contents {
     /// Also warns of what the schema leaves open.
     fn catalogue(&self, rules: &'static Rules) -> Result<Catalogue> {
         if let Some(original) = self.source.original()? {
-            return Ok(original.catalogue().clone());
+            return clone::catalogue(original, self.notice);
         }
         let catalogue = catalogue(rules, &self.schema)?;
         let warnings = exposure::warnings(&catalogue);

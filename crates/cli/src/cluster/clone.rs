@@ -10,6 +10,7 @@ use std::{
     path::PathBuf,
 };
 use troth_database::StateBuilder;
+use troth_model::{Catalogue, Notice, Value};
 use troth_server::{Extras, backup::Original};
 
 /// A trial's members are numbered from 0, and each gets a key file. One with a higher number needs `ADD MEMBER`.
@@ -80,6 +81,29 @@ pub fn run(
     Ok(())
 }
 
+/// The first catalogue of a clone, which gives the `agreed` notice, or else the one that was in force at the backup.
+pub fn catalogue(original: &Original, agreed: Option<u16>) -> Result<Catalogue> {
+    let (catalogue, rules) = (original.catalogue(), original.catalogue().rules());
+    ensure!(
+        rules.gives_notice || agreed.unwrap_or(0) == 0,
+        "the backup has rules {}, and --notice needs rules 4; leave it out, and propose it after the clone's upgrade",
+        rules.version
+    );
+    match agreed.or(original.notice_seconds()?) {
+        Some(seconds) => with_first_period(catalogue, seconds),
+        None => Ok(catalogue.clone()),
+    }
+}
+
+/// Replaces the first period of notice, if `catalogue` has one. It is the default of a column.
+pub fn with_first_period(catalogue: &Catalogue, seconds: u16) -> Result<Catalogue> {
+    let Some((id, _)) = Notice::table_in(catalogue) else { return Ok(catalogue.clone()) };
+    let mut tables = catalogue.tables().to_vec();
+    let columns = tables[usize::from(id.0)].columns.iter_mut();
+    columns.filter(|column| column.name == "seconds").for_each(|column| column.default = Value::Int(seconds.into()));
+    Ok(catalogue.evolve(catalogue.rules(), tables)?)
+}
+
 impl Source {
     pub fn original(&self) -> Result<Option<&Original>> {
         if let (None, Some(backup), Some(network)) = (self.opened.get(), &self.clone_of, &self.clone_network) {
@@ -89,6 +113,12 @@ impl Source {
                 original.header().network,
                 original.header().height
             ));
+            if original.may_be_stale()? {
+                show::complain(
+                    "warning",
+                    "the backup was taken while no new block came, so the clone may lack confirmed writes",
+                );
+            }
             return Ok(Some(self.opened.get_or_init(|| original.into())));
         }
         Ok(self.opened.get().map(Box::as_ref))

@@ -60,6 +60,9 @@ pub fn run(args: Args) -> Result<()> {
     }
     let proof = if data.is_proven { "A quorum vouches for it" } else { "NO CERTIFICATE proves it" };
     show::note(&format!("Read at height {height}, dated {time}, header {hash}. {proof}, and later writes may exist."));
+    if data.may_be_stale {
+        show::complain("warning", "this backup was taken while no new block came, so it may lack confirmed writes");
+    }
     if let Some(failure) = &data.failure {
         show::complain("warning", &format!("the log may have LATER BLOCKS, since its replay failed: {failure}"));
     } else if data.has_unread_blocks {

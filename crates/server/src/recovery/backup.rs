@@ -38,5 +38,10 @@ pub struct Contents {
     pub may_be_stale: bool,
 }
 
+/// Whether `dir` is a backup at this `height` that [may be stale](Contents::may_be_stale).
+pub(super) fn may_be_stale(dir: &std::path::Path, height: troth_model::Height) -> bool {
+    proof::Proof::read(dir, height).is_ok_and(|proof| proof.may_be_stale)
+}
+
 /// It is told how many index entries are done, and of about how many, if that is known.
 pub type Report<'a> = &'a (dyn Fn(u64, Option<u64>) + Sync);

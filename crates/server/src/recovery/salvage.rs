@@ -22,6 +22,8 @@ pub struct Salvage {
     pub catalogue: Catalogue,
     /// Whether a quorum vouches for `header`. Otherwise only the disk does.
     pub is_proven: bool,
+    /// Whether it is a backup that [may lack confirmed writes](backup::Contents::may_be_stale).
+    pub may_be_stale: bool,
     /// Whether the log has later blocks, which the state cannot reach.
     pub has_unread_blocks: bool,
     /// What ended the replay of the log early, if anything did.
@@ -47,6 +49,7 @@ impl Salvage {
         let catalogue = Catalogue::decode(position.replica.state().catalogue().bytes()).map_err(StoreError::from)?;
         Ok(Self {
             stand_in: stand_in(&header, network).map_err(|_| Error::Foreign(header.height))?,
+            may_be_stale: backup::may_be_stale(&data, header.height),
             header,
             catalogue: catalogue.succeeding(trust.catalogue()),
             is_proven,

@@ -2,8 +2,8 @@
 
 use crate::{
     following::pay,
-    governance::pass,
-    harness::{Output, Site, payment},
+    governance::{pass, rows_from},
+    harness::{Output, Site, payment, until},
     mirrors::url,
     relay::relay,
     restores::{shell, until_ready},
@@ -140,4 +140,48 @@ fn parties_found_a_clone_from_public_keys_and_check_it_against_the_backup() {
     shell(&site, "mkdir net/keys; mv one.key net/keys/charity-1.key");
     pay(&site, 3);
     assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([[1], [3]]));
+}
+
+#[test]
+fn a_clone_gives_the_agreed_notice_or_else_that_of_its_backup() {
+    let mut original = Site::new();
+    original.up(&["--servers", "1", "--notice", "1"]);
+    pass(&original, "SET NOTICE 77 SECONDS");
+    until("the new period holds", || original.rows("SELECT seconds FROM troth_notices") == json!([[77]]));
+    let site = with_backup_of(&original);
+    for (folder, option, seconds) in [("usual", "", 77), ("agreed", " --notice 600", 600)] {
+        let source = "--clone-of backup --clone-network original.json";
+        let arguments = format!("init {folder} --server 127.0.0.1 {source}{option}");
+        // `Site::run` would add a schema.
+        let founded = Output::of(site.troth(&["cluster"]).args(arguments.split(' ')));
+        assert_eq!(founded.code, 0, "{}", founded.stderr);
+        let network = serde_json::from_str(&site.read(&format!("{folder}/network.json"))).unwrap();
+        let anchor = troth_verify::TrustAnchor::new(&network).unwrap();
+        assert_eq!(troth_model::Notice::table_in(anchor.catalogue()).unwrap().1.seconds, seconds);
+    }
+}
+
+#[test]
+fn a_backup_that_may_lack_a_confirmed_write_is_cloned_and_read_with_a_warning() {
+    let original = Site::openhand(4);
+    pay(&original, 1);
+    rows_from(&original, 0, "SELECT count(*) FROM entries");
+    original.kill(1..4);
+    let site = Site::new();
+    site.write("original.json", original.read("net/network.json"));
+    succeed(&site, "backup take backup --network original.json --allow-stale");
+    let read =
+        site.run(&["disk", "read", "backup", "--network", "original.json", "-c", "SELECT count(*) FROM entries"]);
+    for output in [troth(&site, &clone_command(&site)), read] {
+        assert!(output.code == 0 && output.stderr.contains("may lack confirmed writes"), "{}", output.stderr);
+    }
+}
+
+#[test]
+#[should_panic(expected = "UK2:")]
+fn a_dropped_member_stays_out_of_a_clone() {
+    let original = Site::openhand(1);
+    pass(&original, "DROP MEMBER 2");
+    let dropped = clone_of(&original).rows("SELECT member FROM troth_members WHERE member = 2");
+    assert_eq!(dropped, json!([]), "UK2: the dropped member is back");
 }

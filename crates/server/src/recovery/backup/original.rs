@@ -7,8 +7,8 @@
 use std::path::Path;
 use troth_database::StateBuilder;
 use troth_model::{
-    Catalogue, Cell, ColumnId, Condition, Header, Height, Job, JobStatus, Network, PublicKey, Scan, TableId, Value,
-    Version, row,
+    Catalogue, Cell, ColumnId, Condition, Header, Height, Job, JobStatus, Network, Notice, PublicKey, Scan, TableId,
+    Value, Version, row,
     system::{self, jobs, keys, receipts},
 };
 use troth_trie::StoreError;
@@ -55,6 +55,24 @@ impl Original {
     /// The clone's first catalogue.
     pub fn catalogue(&self) -> &Catalogue {
         &self.catalogue
+    }
+
+    /// See [`super::Contents::may_be_stale`].
+    pub fn may_be_stale(&self) -> Result<bool, Error> {
+        Ok(self.backup.contents()?.may_be_stale)
+    }
+
+    /// The period of notice that was in force, if the network has ever set one.
+    pub fn notice_seconds(&self) -> Result<Option<u16>, Error> {
+        let Some((table, mut notice)) = Notice::table_in(&self.catalogue) else { return Ok(None) };
+        self.for_each_version(table, Condition::TRUE, |values| {
+            if values[ColumnId::UNTIL.index()] == Value::Null {
+                notice = Notice::from_row(&row::cells(values))
+                    .ok_or_else(|| BackupError::damaged("its notice cannot be read"))?;
+            }
+            Ok::<_, Error>(())
+        })?;
+        Ok(Some(notice.seconds))
     }
 
     /// The greatest number below `limit` that a member has had.
