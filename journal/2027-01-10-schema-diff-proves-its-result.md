@@ -17,7 +17,7 @@ Nearly all refusals were of narrower types, moved labels and `ERASABLE`. Six wan
 
 The order of columns counts, although it is usual to write a new column in the middle of a file. `SELECT *` and an `INSERT` without a list go by that order, so a program that was tested on the file would misplace its values.
 
-Rules are still compared by the SQL that they are spelt as. `CHECK (due <= day + 30)` is spelt with `30 * 86400`, which reads back as another rule. Such a rule cannot be added, and the command fails.
+Rules are compared by the SQL that they are spelt as, and by the widths of their arithmetic. `CHECK (due <= day + 30)` is spelt with `30 * 86400`, and `n::bigint * n` without its cast, so each reads back as another rule. Such a rule cannot be added, and the command fails.
 
 ## Views
 

@@ -9,7 +9,7 @@ use crate::dump::{
     postgres::literal,
 };
 use std::mem::discriminant;
-use troth_model::{Catalogue, ColumnId, Index, Rule, RuleKind, Table, View};
+use troth_model::{Catalogue, ColumnId, Condition, Expression, Index, Rule, RuleKind, Table, View, Width};
 use troth_sql::{has_same_view, quoted_name, spell};
 
 #[derive(Clone, Copy)]
@@ -61,7 +61,7 @@ impl<'a> Schemas<'a> {
         };
         let (own, others) = (spelt(now, self.now), spelt(wanted, self.wanted));
         let mut texts = Unmatched::new(own.iter(), others.iter());
-        texts.pair_off(|own, other| own.0 == other.0);
+        texts.pair_off(|own, other| own.0 == other.0 && widths(own.1) == widths(other.1));
         let mut rules = Unmatched::new(texts.unwanted.iter().map(|it| it.1), texts.missing.iter().map(|it| it.1));
         if self.is_dump {
             let is_replaced = |own: &Rule| {
@@ -181,4 +181,28 @@ impl<'a> Schemas<'a> {
 
 fn visible(table: &Table) -> impl Iterator<Item = ColumnId> {
     table.visible_columns().map(|(id, _)| id)
+}
+
+/// The width of each operation on integers, which decides the rows that overflow. A rule's SQL does not show it.
+fn widths(rule: &Rule) -> Vec<Width> {
+    fn of_condition(condition: &Condition) -> Vec<Width> {
+        match condition {
+            Condition::And(parts) | Condition::Or(parts) => parts.iter().flat_map(of_condition).collect(),
+            Condition::Not(inner) => of_condition(inner),
+            Condition::Formula(left, _, right) => [of(left), of(right)].concat(),
+            _ => Vec::new(),
+        }
+    }
+    fn of(expression: &Expression) -> Vec<Width> {
+        match expression {
+            Expression::Bounded(width, _, left, right) => [vec![*width], of(left), of(right)].concat(),
+            Expression::Arithmetic(_, left, right) => [of(left), of(right)].concat(),
+            _ => Vec::new(),
+        }
+    }
+    match &rule.kind {
+        RuleKind::Check(condition) | RuleKind::TextCheck { condition, .. } => of_condition(condition),
+        RuleKind::Balance(balance) => balance.figures.iter().flat_map(|it| of_condition(&it.condition)).collect(),
+        _ => Vec::new(),
+    }
 }

@@ -141,6 +141,17 @@ fn it_names_each_rule_that_it_drops_and_keeps_those_that_a_dump_cannot_hold() {
 }
 
 #[test]
+fn a_check_is_compared_with_the_width_of_its_arithmetic() {
+    let table = |column: &str| schema(&format!("CREATE TABLE t (id INT PRIMARY KEY, {column})"));
+    let narrow = table("n INT CHECK (n * n > 0)");
+    let expected = "ALTER TABLE t DROP CONSTRAINT t_n_check; ALTER TABLE t ALTER COLUMN n TYPE BIGINT; \
+                    ALTER TABLE t ADD CONSTRAINT t_n_check CHECK (n * n > 0)";
+    assert_eq!(migrate(narrow.clone(), &table("n BIGINT CHECK (n * n > 0)"), &[]).join("; "), expected);
+    let error = plan(&narrow, &table("n INT CHECK (n::bigint * n > 0)"), &[]).unwrap_err().to_string();
+    assert!(error.contains("no proposal leads"), "{error}");
+}
+
+#[test]
 fn a_unique_index_comes_with_what_it_includes() {
     let table = "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT);";
     let index = "CREATE UNIQUE INDEX u ON t (a) INCLUDE (b)";

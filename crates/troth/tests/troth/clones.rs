@@ -151,9 +151,8 @@ fn a_clone_gives_the_agreed_notice_or_else_that_of_its_backup() {
     let site = with_backup_of(&original);
     for (folder, option, seconds) in [("usual", "", 77), ("agreed", " --notice 600", 600)] {
         let source = "--clone-of backup --clone-network original.json";
-        let arguments = format!("init {folder} --server 127.0.0.1 {source}{option}");
-        // `Site::run` would add a schema.
-        let founded = Output::of(site.troth(&["cluster"]).args(arguments.split(' ')));
+        let command = format!("cluster init {folder} --server 127.0.0.1 {source}{option}");
+        let founded = Output::of(&mut site.troth_as_typed(&Vec::from_iter(command.split(' '))));
         assert_eq!(founded.code, 0, "{}", founded.stderr);
         let network = serde_json::from_str(&site.read(&format!("{folder}/network.json"))).unwrap();
         let anchor = troth_verify::TrustAnchor::new(&network).unwrap();
