@@ -6,7 +6,7 @@ summary: The bugs up to Troth 0.2.1 as they were ranked then, with their other i
 # The bugs that were known at 663fb55, and those found since
 
 Independent reviews of commit 663fb55 found these bugs. [The list of promises](../promise-check/PROMISES.md), [the check of them](../promise-check/README.md) and the journal name them by these ids.
-Each state links to the journal, and [the known issues](../docs/known-issues.md) say what is left of those that are not fixed. [An earlier list](2027-01-06-an-early-list-of-known-issues.md) is kept too. Each table is in order, worst first. Every bug was reproduced, unless it is marked *read* or *computed*.
+Each state links to the journal, and [the known issues](../README.md#known-issues) say what is left of those that are not fixed. [An earlier list](2027-01-06-an-early-list-of-known-issues.md) is kept too. Each table is in order, worst first. Every bug was reproduced, unless it is marked *read* or *computed*.
 
 An id's letter names the review: A the app and Python, C the client, H hostile parties, J faults that the journal had admitted, K consensus, L load,
 P the check of promises, Q SQL, S storage, T tests and documents, and Y state sync. A bug that two reviews found has two ids. [The last section](#the-bugs-that-were-known-at-0bbf725c) has the later bugs.
@@ -603,5 +603,5 @@ CA, CB and CC are [three further tests](2027-01-09-three-independent-tests.md), 
 | TC3 | | A `network.json` outlives its history | [open](bugs/2027-01-09-bug-TC3-a-network-file-outlives-its-history.md) |
 | FS3 | | A fresh snapshot was given up within seconds | [fixed](bugs/2027-01-09-bug-FS3-a-snapshot-was-given-up-before-peers-had-connected.md) |
 
-These are [open](../docs/known-issues.md), and have no new entry: C4, C9, C13, G29, G34, G39, G40, G43, G49, G62, G63, G67, G68, G69, G71, G72, G73, G75, G76, G77, G79, G87, G88, G91, G92, G93, G95, G97, G98, G100, G101, H1, H10, J1, J6, K4, K5, K8, K9, K20, K22, K28, K30, L1, L2, L3, P15, Q20, Q27, RS2.
+These are [open](../README.md#known-issues), and have no new entry: C4, C9, C13, G29, G34, G39, G40, G43, G49, G62, G63, G67, G68, G69, G71, G72, G73, G75, G76, G77, G79, G87, G88, G91, G92, G93, G95, G97, G98, G100, G101, H1, H10, J1, J6, K4, K5, K8, K9, K20, K22, K28, K30, L1, L2, L3, P15, Q20, Q27, RS2.
 Where an older table calls one of them fixed, its id now stands for what that fix left.

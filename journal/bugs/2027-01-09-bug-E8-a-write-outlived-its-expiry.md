@@ -1,5 +1,5 @@
 ---
-state: limit
+state: open
 ---
 
 # E8: a write committed after its `--expire`

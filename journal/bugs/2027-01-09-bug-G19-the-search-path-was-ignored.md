@@ -1,5 +1,5 @@
 ---
-state: limit
+state: open
 ---
 
 # G19: the proxy ignored `search_path`

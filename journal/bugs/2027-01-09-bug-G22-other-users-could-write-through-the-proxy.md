@@ -1,5 +1,5 @@
 ---
-state: limit
+state: open
 ---
 
 # G22: outside Linux, other users could write with the proxy's key

@@ -1,5 +1,5 @@
 ---
-state: limit
+state: open
 ---
 
 # G25: a Byzantine leader spends a member's quota

@@ -1,5 +1,5 @@
 ---
-state: limit
+state: open
 ---
 
 # G53: a browser whose storage was cleared forgets its newest header (cannot be fixed)

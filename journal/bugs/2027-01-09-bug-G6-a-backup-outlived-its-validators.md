@@ -1,5 +1,5 @@
 ---
-state: limit
+state: open
 ---
 
 # G6: a backup cannot restart a network whose validators have left

@@ -1,5 +1,5 @@
 ---
-state: limit
+state: open
 ---
 
 # K12: a machine that goes back together with its memory votes twice

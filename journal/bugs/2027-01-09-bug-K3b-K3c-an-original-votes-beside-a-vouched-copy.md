@@ -1,5 +1,5 @@
 ---
-state: limit
+state: open
 ---
 
 # K3b, K3c: an original votes beside a copy that was vouched for

@@ -1,5 +1,5 @@
 ---
-state: limit
+state: open
 ---
 
 # W6: a date beyond the calendar was clamped and stored

@@ -137,6 +137,6 @@ fn no_choice_of_keys_takes_much_more_memory_than_ordinary_rows_may() {
         }
         // The first release allowed Openhand's schema 25 bytes in all. With nine indexes that is expected to fail.
         let keeps_first_limit = measured.iter().all(|&(_, per_row)| per_row <= 25.0);
-        assert_eq!(keeps_first_limit, indexes == 3, "G86 in docs/known-issues.md is out of date: {measured:?}");
+        assert_eq!(keeps_first_limit, indexes == 3, "G86 in the README is out of date: {measured:?}");
     }
 }

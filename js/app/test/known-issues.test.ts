@@ -1,4 +1,4 @@
-// Open bugs of docs/known-issues.md. Each test is marked as expected to fail only once its staging has succeeded.
+// Open bugs of the README's known issues. Each test is marked as expected to fail only once its staging has succeeded.
 
 import { expect } from "@playwright/test";
 import { enrol } from "./desk";

@@ -1,4 +1,4 @@
-//! Open bugs of `docs/known-issues.md`, as expected failures.
+//! Open bugs of the README's known issues, as expected failures.
 
 use crate::{calendar, commit, shown};
 use troth_model::{Catalogue, Ending, Rules};

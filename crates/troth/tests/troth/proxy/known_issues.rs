@@ -1,4 +1,4 @@
-//! The proxy's open bugs of `docs/known-issues.md`, as expected failures.
+//! The proxy's open bugs among the README's known issues, as expected failures.
 
 use super::{KEY, Proxy};
 use crate::harness::Site;
