@@ -4,7 +4,7 @@ import json
 import re
 
 from erasure import PAYEES
-from harness import Network, bug_if, until
+from harness import PATIENT, Network, bug_if, until
 
 GIFTS = "CREATE TABLE gifts (id INT PRIMARY KEY, amount INT NOT NULL);"
 
@@ -83,7 +83,7 @@ def op11_reading_lost_writes_back_doubles_rows(net: Network, trigger: bool) -> N
     net.wait_for_height(net.sql(f"INSERT INTO gifts VALUES ({'DEFAULT' if trigger else 2}, 200)")["height"] + 2)
     restart_from(net, "backup")
     net.write("gifts.csv", net.troth("disk", "read", "old-data", "--format", "csv", "-c", "SELECT * FROM gifts") + "\n")
-    command = ["import", "gifts", "gifts.csv", "--key", "member-0.key"]
+    command = ["import", "gifts", "gifts.csv", "--key", "member-0.key", *PATIENT]
     if "--skip-column" in net.attempt(*command).stderr:
         net.attempt(*command, "--skip-column", "id")
     amounts = net.rows("SELECT amount FROM gifts ORDER BY 1", "--strict")

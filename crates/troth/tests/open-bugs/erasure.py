@@ -6,7 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import TROTH, Network, bug_if, until
+from harness import PATIENT, TROTH, Network, bug_if, until
 
 PAYEES = "CREATE TABLE payees (id INT PRIMARY KEY, name TEXT); ALTER TABLE payees ALTER name SET ERASABLE;"
 
@@ -94,7 +94,7 @@ def wr11_a_check_takes_an_erased_value_for_never_erased(net: Network, trigger: b
     check = "ALTER TABLE payees ADD CHECK (NOT open OR erased_at(name) IS NULL)"
     if trigger:
         net.enact(check)
-        net.troth("job", "run", "--key", "member-0.key")
+        net.troth("job", "run", "--key", "member-0.key", *PATIENT)
     net.enact("ALTER TABLE payees ALTER name SET ERASABLE")
     if not trigger:
         assert net.try_sql(f"PROPOSE 'A check' AS $$ {check} $$")["status"] == "invalid"

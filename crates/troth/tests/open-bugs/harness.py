@@ -23,6 +23,8 @@ sys.path.append(str(ROOT / "promise-check"))  # For `wire`, which speaks the pro
 TROTH = os.path.abspath(os.environ.get("TROTH", ROOT / "target/debug/troth"))
 # No verdict depends on this. It only ends a wait for something that will never come.
 PATIENCE_S = 240
+# A chain can stall on a busy machine. A client with these options waits, and still sees what its home has seen.
+PATIENT = ("--timeout", 100, "--max-age", 200)
 PUBLISHER, PROXY, RELAYS = 49, 40, 30  # Each is an offset in a network's hundred ports.
 
 
@@ -213,7 +215,7 @@ class Network:
 
     def try_sql(self, sql: str, *options: object, key: str = "member-0") -> dict[str, Any]:
         """Returns the report of the last statement."""
-        done = self.attempt("sql", "--key", f"{key}.key", "--format", "json", "--timeout", 100, *options, "-c", sql)
+        done = self.attempt("sql", "--key", f"{key}.key", "--format", "json", *PATIENT, *options, "-c", sql)
         assert done.stdout, f"{sql[:200]}: {done.stderr}"
         return json.loads(done.stdout.splitlines()[-1])
 
@@ -237,7 +239,7 @@ class Network:
 
     def proxy(self, *options: object) -> psycopg.Connection[Any]:
         """Starts the process `proxy`, with the home `proxy-home`, and returns a connection to it."""
-        own = ["--home", "proxy-home", "--key", "member-0.key", "--listen", self.address(PROXY), "--timeout", 100]
+        own = ["--home", "proxy-home", "--key", "member-0.key", "--listen", self.address(PROXY), *PATIENT]
         self.spawn("proxy", TROTH, "proxy", *own, *options)
         self.wait_for("proxy", "ready:")
         return self.connect()

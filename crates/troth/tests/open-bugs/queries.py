@@ -91,7 +91,9 @@ def send_by_hand(net: Network, statement: bytes) -> None:
     signed = transaction + (net.dir / "signature").read_bytes()
     ask = network.request(0, b"\0\2\0\0\0\3\2\2" + wire.value(expiry_ms) + b"\3\3\2" + wire.value(digest))
     body = ask[:1] + struct.pack("<I", len(signed)) + signed + ask[1:]
-    until(lambda: fetch(net.port, "/v1/submit", body)[0] == 200, "the transaction has a receipt")
+    count = "SELECT count(*) FROM troth_receipts"
+    before = net.rows(count)
+    until(lambda: fetch(net.port, "/v1/submit", body) and net.rows(count) != before, "the transaction has a receipt")
 
 
 def rf3_two_rows_share_one_identity_value(net: Network, trigger: bool) -> None:
