@@ -3,8 +3,12 @@
 mod accepting;
 mod asking;
 mod backlog;
+mod budget;
+mod cross_checks;
 mod crowd;
+mod device;
 mod framing;
+mod full_links;
 mod hints;
 mod history;
 mod known_issues;
@@ -13,9 +17,9 @@ mod late_writes;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;
+mod patience;
 mod platform;
 mod restarts;
-mod slotted_retries;
 pub(crate) mod stage;
 mod stalls;
 mod visits;

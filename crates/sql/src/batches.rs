@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use troth_model::{Catalogue, Datum};
+use troth_model::{Catalogue, Datum, Hash};
 
 use crate::error::Span;
-use crate::{Command, Plan, Sql, SqlError};
+use crate::{Command, Meaning, Plan, Sql, SqlError};
 
 /// Ask [`Self::read_of_end`], commit [`Self::write`], and call [`Self::advance`], until that returns false.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +16,8 @@ pub struct Batches {
     pub verb: &'static str,
     /// The spans are in its text. Only [`Sql::plan`] gives it.
     pub(crate) sql: Option<Arc<Sql>>,
+    /// Every range is of the same table, in the same history.
+    pub(crate) meaning: Meaning,
     pub(crate) head: Span,
     pub(crate) filter: Option<Span>,
     pub(crate) from: String,
@@ -43,12 +45,21 @@ impl Batches {
         Ok(plan)
     }
 
-    /// The write of the next range, given the rows of [`Self::read_of_end`].
-    pub fn write(&mut self, found: &[Vec<Datum>], catalogue: &Catalogue) -> Result<Command, SqlError> {
-        let literal = |part: &Datum| format!("'{}'", part.to_string().replace('\'', "''"));
+    /// The write of the next range, given the rows of [`Self::read_of_end`] and the name of the `history` that they are of.
+    pub fn write(&mut self, found: &[Vec<Datum>], history: Hash, catalogue: &Catalogue) -> Result<Command, SqlError> {
+        let history = Some(*self.meaning.history.get_or_insert(history));
         self.end = found.first().map(|key| format!("({})", Vec::from_iter(key.iter().map(literal)).join(", ")));
         let bound = self.end.as_ref().map_or(String::new(), |end| format!(" AND ({}) <= {end}", self.key));
-        self.plan(format!("{} WHERE {}{bound}", self.text(self.head), self.remaining()), catalogue)
+        let mut write = self.plan(format!("{} WHERE {}{bound}", self.text(self.head), self.remaining()), catalogue)?;
+        match &mut write {
+            Command::Write(writes) => writes.meaning.history = history,
+            Command::PlannedWrite(plan) => {
+                let plan = Arc::make_mut(plan);
+                (plan.meaning.history, plan.has_fixed_names) = (history, true);
+            }
+            _ => unreachable!("it is an UPDATE or a DELETE"),
+        }
+        Ok(write)
     }
 
     /// Call it once the write has committed. Returns whether another range follows.
@@ -65,15 +76,25 @@ impl Batches {
 
     /// How to go on from where it has stopped. If the last write `may_have_committed`, that depends on its outcome.
     pub fn advice(&self, may_have_committed: bool) -> String {
-        let words = |after: Option<&str>| {
-            format!("BATCH {}{}", self.size, after.map_or(String::new(), |key| format!(" AFTER {key}")))
+        // Only the caller's own key can have such a letter, and then no range has committed.
+        let advice = match self.resumption() {
+            words if words.contains(is_unprintable) => "to go on, run the same statement again".into(),
+            words => format!("to go on, put `{words}` before the same write"),
         };
-        let advice = format!("to go on, put `{}` before the same write", words(self.after()));
         match &self.end {
             _ if !may_have_committed => advice,
-            Some(end) => format!("{advice}, or `{}` if the last transaction has committed", words(Some(end))),
+            Some(end) => format!("{advice}, or `{}` if the last transaction has committed", self.prefix(Some(end))),
             None => format!("{advice}, unless the last transaction has committed"),
         }
+    }
+
+    /// What to put before the same write, so that it goes on after the last range that has committed.
+    pub fn resumption(&self) -> String {
+        self.prefix(self.after())
+    }
+
+    fn prefix(&self, after: Option<&str>) -> String {
+        format!("BATCH {}{}", self.size, after.map_or(String::new(), |key| format!(" AFTER {key}")))
     }
 
     fn after(&self) -> Option<&str> {
@@ -91,6 +112,7 @@ impl Batches {
     }
 
     fn plan(&self, text: String, catalogue: &Catalogue) -> Result<Command, SqlError> {
+        self.meaning.check_under(catalogue)?;
         let Sql { parameters, kinds, zone, now, .. } = self.sql();
         let sql = Sql { text, parameters: parameters.clone(), kinds: kinds.clone(), zone: *zone, now: *now };
         Arc::new(sql).plan(catalogue).command
@@ -99,4 +121,22 @@ impl Batches {
     fn sql(&self) -> &Sql {
         self.sql.as_ref().expect("batches are run only from `Sql::plan`")
     }
+}
+
+/// A part of a key, spelt so that it can be copied from a message. Messages alter what could steer a terminal.
+fn literal(part: &Datum) -> String {
+    let text = part.to_string().replace('\'', "''");
+    if !text.contains(is_unprintable) {
+        return format!("'{text}'");
+    }
+    let escaped = text.chars().map(|letter| match letter {
+        _ if is_unprintable(letter) || letter == '\\' => format!("\\u{:04x}", u32::from(letter)),
+        _ => letter.into(),
+    });
+    format!("E'{}'", String::from_iter(escaped))
+}
+
+/// The control characters, and the block with the marks of direction and the other invisible ones.
+fn is_unprintable(letter: char) -> bool {
+    letter.is_control() || matches!(letter, '\u{2000}'..='\u{200f}' | '\u{2028}'..='\u{202f}' | '\u{205f}'..='\u{206f}')
 }

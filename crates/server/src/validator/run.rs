@@ -104,7 +104,16 @@ fn serve(
         }
         // A port that is taken is reported below, so that the state sync need not wait for it.
         let _gossip = platform.serve_gossip_alone(roster.clone());
-        let Some(()) = until_stopped(phones, roster.refresh_briefly(), &mut stop) else { return Ok(()) };
+        let has_state = !state_sync::lacks_state(dir)?;
+        let refresh = async {
+            if !has_state {
+                return roster.refresh_after_loss().await;
+            }
+            roster.refresh_briefly().await;
+            Ok(())
+        };
+        let Some(refreshed) = until_stopped(phones, refresh, &mut stop) else { return Ok(()) };
+        refreshed?;
         if !roster.has_validator(key.public()) {
             return Err(Error::NewRole);
         }
@@ -159,7 +168,6 @@ fn serve(
     };
     roles::check_history(dir, (roster, &attempts.record), &server, &limits, phones)?;
     server.advertise(roster.advertised());
-    crate::vote_record::restart_call::pass_to(&mut server, dir)?;
     let service = server.service();
     roster.learn(&service.states.epochs, server.saved().1);
     let peers = authorised_peers(roster, key)?;
@@ -175,6 +183,8 @@ fn serve(
     // A newcomer's admission can come before it has seen its own announcement.
     voted.lock().clear_if_announced(key.public(), saved).map_err(folder::cannot("use", &dir.join(folder::VOTED)))?;
     voted.lock().note_start().map_err(folder::cannot("write in", &dir.join(folder::VOTED)))?;
+    // Opening the vote record has ended the call if its word had lapsed.
+    crate::vote_record::restart_call::pass_to(&mut server, dir, &settings.timing)?;
     phones.spawn(advise_while_restored(server.service(), dir.into()));
     let states = server.service().states;
     let is_stuck = move || !states.newest().is_ok_and(|newest| newest.published.elapsed() < peers::versions::PATIENCE);

@@ -1,6 +1,6 @@
 //! ERASE, and the functions that read its marks.
 
-use troth_model::{Catalogue, ColumnId, Erasure, Rules, Table, Type};
+use troth_model::{Catalogue, ColumnId, Erasure, Rules, Table, Type, sorting};
 
 use super::value::Typed;
 use super::write::of_members;
@@ -20,7 +20,7 @@ impl<'a> Binder<'a> {
             // A proposal may have declared it since, and this kind makes a client fetch the newest catalogue.
             return Err(name.span.mistake(problem, "a proposal can erase any text").of(ErrorKind::UnknownColumn));
         }
-        columns.sort_unstable();
+        sorting::sort(&mut columns);
         columns.dedup();
         self.see(&table.name, table);
         let erasure = Erasure { table: id, columns, condition: self.filter(Some(&written.filter))? };
@@ -46,6 +46,7 @@ impl<'a> Binder<'a> {
         let (table, column, called) = self.stored_column(qualifier.as_ref(), name)?.ok_or_else(misused)?;
         let is_date = function == "erased_at";
         let Some(erasable) = table.erasable(column) else {
+            self.note_unmarked(table, column);
             return Ok((Formula::NULL, Kind::of(&if is_date { Type::NOW } else { Type::Integer })));
         };
         let mark = if is_date { erasable.erased_at } else { erasable.erased_by };

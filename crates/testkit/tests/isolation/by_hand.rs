@@ -79,7 +79,8 @@ impl Forger {
         let reads = self.0.maybe(25, || Reads { height, ranges: self.0.several(0..=2, || self.range()) });
         TransactionBody {
             stamped_at: None,
-            planned_at: None,
+            meaning: Default::default(),
+            computed_insert: None,
             reads,
             statements: self.0.several(0..=2, || self.statement()),
         }

@@ -56,6 +56,7 @@ mod import_overlaps;
 mod import_pairs;
 mod import_records;
 mod import_replacements;
+mod import_routine;
 mod import_spellings;
 mod import_statements;
 mod import_times;
@@ -87,6 +88,7 @@ mod open_files;
 mod operators_files;
 mod origins;
 mod other_network;
+mod outdated_plans;
 mod overload;
 mod parties;
 #[cfg(target_os = "linux")]

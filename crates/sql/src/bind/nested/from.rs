@@ -92,6 +92,7 @@ impl<'a> Binder<'a> {
                     return Err(span.mistake(problem, "use ON").of(ErrorKind::UnknownColumn));
                 };
                 column.reach = Reach::ByTable;
+                self.note_column(&name, column.stored, true);
                 Ok((column.formula.clone(), column.heading.kind.clone()))
             };
             let (left, right) = (take(&mut columns[first..middle])?, take(&mut columns[middle..])?);
@@ -187,7 +188,7 @@ impl<'a> Binder<'a> {
 
     fn stored_table(&mut self, written: &syntax::Source, name: &Name) -> Checked<Input> {
         let catalogue = self.nesting().catalogue;
-        let (id, table, names) = match self.nesting().view {
+        let (id, table, mut names) = match self.nesting().view {
             Some(view) => catalogue.table_named_in(view, &name.text).ok_or_else(|| {
                 name.span.mistake(format!("the view knows no table `{}`", name.text), "ask its tables")
             })?,
@@ -196,6 +197,11 @@ impl<'a> Binder<'a> {
                 (id, table, Vec::from_iter(table.columns.iter().map(|column| column.name.clone())))
             }
         };
+        // A view sees the marks that its columns have gained since it was declared. No name means a column that has none.
+        let width = (0..table.columns.len()).rfind(|&place| table.is_companion(place)).map_or(0, |last| last + 1);
+        for (place, column) in table.columns[..width].iter().enumerate().skip(names.len()) {
+            names.push(if table.is_companion(place) { column.name.clone() } else { String::new() });
+        }
         let mut source = Source::new(id, table, self.see(&table.name, table).start);
         self.choose_versions(written, &mut source);
         let nesting = self.nesting();
@@ -204,8 +210,10 @@ impl<'a> Binder<'a> {
             source.slots.clone().zip(&table.columns).zip(names).enumerate().map(|(n, ((slot, column), name))| {
                 let (formula, kind) = column_value(slot, &column.kind);
                 // A view goes on seeing a column that is dropped later, which it knows by an earlier name.
-                let is_hidden =
-                    n < ColumnId::HIDDEN || table.is_companion(n) || table.is_hidden(n) && name == column.name;
+                let is_hidden = name.is_empty()
+                    || n < ColumnId::HIDDEN
+                    || table.is_companion(n)
+                    || table.is_hidden(n) && name == column.name;
                 (Heading { name, kind }, formula, if is_hidden { Reach::ByName } else { Reach::Full })
             });
         let first = self.nesting().scope.columns.len();
@@ -247,10 +255,8 @@ impl<'a> Binder<'a> {
     fn view(&mut self, view: &'a View, span: Span) -> Checked<Bound> {
         let dialect = Dialect::of_planner(self.nesting().catalogue.dialect_of(view).into());
         let select = view::parse(dialect, &view.query)?;
-        // Another view finds it by its id, which no name can change.
-        if let Some(noted) = self.reused_name.filter(|_| self.nesting().view.is_none()) {
-            noted.replace(noted.take().max(crate::reused_names::of_view(view)));
-        }
+        let catalogue = self.nesting().catalogue;
+        self.note_view(view, catalogue);
         self.charge(view.query.len() / 16, Span::default())?;
         let common_names = mem::take(&mut self.nesting().common_names);
         let own_mentions = Mentions::within(self.depth);
