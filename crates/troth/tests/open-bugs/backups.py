@@ -1,12 +1,13 @@
-"""Backups, restores and reading a disk."""
+"""Backups, restores, clones and reading a disk."""
 
 import json
 import re
 
 from erasure import PAYEES
-from harness import PATIENT, Network, bug_if, until
+from harness import PATIENT, TROTH, Network, bug_if, until
 
 GIFTS = "CREATE TABLE gifts (id INT PRIMARY KEY, amount INT NOT NULL);"
+CLONE = 10  # The offset of a clone's first port.
 
 
 def take_backup(net: Network, folder: str) -> int:
@@ -89,3 +90,24 @@ def op11_reading_lost_writes_back_doubles_rows(net: Network, trigger: bool) -> N
     amounts = net.rows("SELECT amount FROM gifts ORDER BY 1", "--strict")
     bug_if(amounts == [[100], [100], [200]], "the row that the backup had is stored twice")
     assert amounts == [[100], [200]], amounts
+
+
+def op12_a_backup_of_a_clone_never_ends(net: Network, trigger: bool) -> None:
+    """The original has had an erasure while its time was ahead. The control's time is right."""
+    net.found(PAYEES)
+    net.configure(0, clock_ahead_s=86_400 if trigger else 0)
+    net.start(0)
+    net.sql("INSERT INTO payees VALUES (1, 'Ana')")
+    net.sql("ERASE name FROM payees WHERE id = 1")
+    take_backup(net, "backup")
+    parties = net.write("clone.txt", "\n".join(net.parties([net.address(CLONE)], [0], prefix="clone-")))
+    agreed = ["--parties", parties, "--clone-of", "backup", "--clone-network", "net/network.json"]
+    net.troth("cluster", "init", "clone", *agreed)
+    net.troth(
+        "cluster", "join", f"server-{CLONE}", "--network", "clone/network.json", "--key", "clone-server-0.key", *agreed
+    )
+    net.start(CLONE)
+    take = net.spawn("take", TROTH, "backup", "take", "of-clone", "--network", "clone/network.json")
+    until(lambda: take.poll() is not None or len(list(net.dir.glob("of-clone/proof-*"))) > 20, "the backup has got on")
+    bug_if(take.poll() is None, "a backup of one row has begun again at 20 heights")
+    assert take.poll() == 0

@@ -123,3 +123,16 @@ def dv1_a_second_create_type_replaces_the_first(net: Network, trigger: bool) -> 
     except psycopg.errors.DuplicateObject:
         return
     raise BugShown("the second declaration has replaced the first")
+
+
+def pl1_a_wider_type_changes_an_open_transactions_answer(net: Network, trigger: bool) -> None:
+    """A sum of `BIGINT`s is `NUMERIC`, so its division is no longer whole. The control widens another column."""
+    net.up("CREATE TABLE gifts (id INT PRIMARY KEY, pence INT, other INT);")
+    net.sql("INSERT INTO gifts VALUES (1, 1675, 0)")
+    database, query = net.proxy("--strict"), "SELECT sum(pence) / 100 FROM gifts"
+    database.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    assert database.execute(query).fetchone() == (16,)
+    net.enact(f"ALTER TABLE gifts ALTER {'pence' if trigger else 'other'} TYPE BIGINT")
+    net.connect().execute(query)  # Another session tells the proxy of the change.
+    [pounds] = database.execute(query).fetchone()
+    bug_if(pounds != 16, f"one query gave 16 and then {float(pounds)} in one transaction")

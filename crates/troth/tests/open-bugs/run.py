@@ -17,7 +17,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import backups
 import clients
-import clones
 import deployment
 import erasure
 import proxy
@@ -27,7 +26,7 @@ from harness import BugShown, Network, Skipped
 Test = Callable[[Network, bool], None]
 TESTS: dict[str, Test] = {
     name.split("_")[0].upper(): test
-    for module in (erasure, clients, backups, clones, deployment, proxy, queries)
+    for module in (erasure, clients, backups, deployment, proxy, queries)
     for name, test in inspect.getmembers(module, inspect.isfunction)
     if re.match(r"[a-z]{2}\d+_", name)
 }
