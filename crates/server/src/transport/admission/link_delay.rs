@@ -2,6 +2,7 @@
 //!
 //! Visitors are near or far, but a standing queue delays them all. So it shows in the quickest of the recent handshakes, as the
 //! excess over what that usually takes. Slow handshakes cannot feign a queue while a few prompt ones are among them.
+//! So that a few addresses cannot crowd those out, it goes by newcomers alone while there are enough of them.
 
 use std::{
     collections::VecDeque,
@@ -16,6 +17,12 @@ const ADDRESSES_MIN: usize = 9;
 /// So many of the quickest are left out. Peers and publishers may come by another link.
 const OUTLIERS: usize = 3;
 const HANDSHAKES_MAX: usize = 256;
+/// An address is a newcomer once in this time, as far as the last [`HANDSHAKES_MAX`] newcomers are remembered.
+const NEWCOMER_INTERVAL: Duration = Duration::from_secs(10);
+/// Their window is longer, so that a burst of them leaves others in it.
+const NEWCOMERS_WINDOW: Duration = Duration::from_millis(550);
+/// There are enough newcomers if the recent ones have all come within this time.
+const NEWCOMERS_AGE_MAX: Duration = Duration::from_secs(2);
 /// Only a crowd shows what is usual. A few callers, such as peers and publishers, may all be much nearer than visitors are.
 const CROWD_WINDOW: Duration = Duration::from_millis(600);
 /// Until it has learned from so many estimates, it reports no delay.
@@ -41,15 +48,21 @@ pub enum Restraint {
     Utmost,
 }
 
+#[derive(Clone, Copy)]
 struct Handshake {
     from: AddressPrefix,
     round_trip: Duration,
     at: Instant,
 }
 
+/// The recent handshakes, oldest first, and at most one for each address.
+#[derive(Default)]
+struct Recent(VecDeque<Handshake>);
+
 pub struct LinkDelay {
-    /// Oldest first, and at most one for each address.
-    recent: VecDeque<Handshake>,
+    everyone: Recent,
+    newcomers: Recent,
+    known: VecDeque<Handshake>,
     usual_s: f64,
     /// A queue makes no handshake quicker than usual, so this measures chance alone.
     shortfall_s: f64,
@@ -58,33 +71,52 @@ pub struct LinkDelay {
     learned_at: Instant,
 }
 
+impl Recent {
+    fn add(&mut self, new: Handshake, window: Duration) {
+        self.0.retain(|handshake| handshake.from != new.from);
+        self.0.push_back(new);
+        while self.0.len() > HANDSHAKES_MAX || self.0.len() > ADDRESSES_MIN && new.at - self.0[0].at > window {
+            self.0.pop_front();
+        }
+    }
+
+    /// The oldest and the newest, if there are enough.
+    fn ends(&self) -> Option<(Handshake, Handshake)> {
+        (self.0.len() >= ADDRESSES_MIN).then(|| (self.0[0], self.0[self.0.len() - 1]))
+    }
+
+    fn quickest(&self) -> Duration {
+        *Vec::from_iter(self.0.iter().map(|handshake| handshake.round_trip)).select_nth_unstable(OUTLIERS).1
+    }
+}
+
 impl LinkDelay {
     pub fn new(now: Instant) -> Self {
-        Self { recent: VecDeque::new(), usual_s: 0.0, shortfall_s: 0.0, weight: 0.0, learned_at: now }
+        let (everyone, newcomers, known) = Default::default();
+        Self { everyone, newcomers, known, usual_s: 0.0, shortfall_s: 0.0, weight: 0.0, learned_at: now }
     }
 
     pub fn note_handshake(&mut self, from: AddressPrefix, round_trip: Duration, now: Instant) {
-        self.recent.retain(|handshake| handshake.from != from);
-        self.recent.push_back(Handshake { from, round_trip, at: now });
-        while self.recent.len() > HANDSHAKES_MAX
-            || self.recent.len() > ADDRESSES_MIN && now - self.recent[0].at > WINDOW
-        {
-            self.recent.pop_front();
+        let new = Handshake { from, round_trip, at: now };
+        self.everyone.add(new, WINDOW);
+        if !self.known.iter().any(|known| known.from == from && now - known.at < NEWCOMER_INTERVAL) {
+            self.newcomers.add(new, NEWCOMERS_WINDOW);
+            self.known.push_back(new);
+            self.known.drain(..self.known.len().saturating_sub(HANDSHAKES_MAX));
         }
     }
 
     /// Returns the present delay, and learns what is usual from any new handshakes.
     pub fn estimate(&mut self, restraint: Restraint, now: Instant) -> Duration {
-        let Some(newest) = self.recent.back().filter(|_| self.recent.len() >= ADDRESSES_MIN) else {
-            return Duration::ZERO;
-        };
+        let has_newcomers = self.newcomers.ends().is_some_and(|(oldest, _)| now - oldest.at < NEWCOMERS_AGE_MAX);
+        let recent = if has_newcomers { &mut self.newcomers } else { &mut self.everyone };
+        let Some((oldest, newest)) = recent.ends() else { return Duration::ZERO };
         if now - newest.at > SILENCE + 4 * newest.round_trip {
-            self.recent.clear();
+            recent.0.clear();
             return Duration::ZERO;
         }
-        let mut round_trips = Vec::from_iter(self.recent.iter().map(|handshake| handshake.round_trip));
-        let quickest_s = round_trips.select_nth_unstable(OUTLIERS).1.as_secs_f64();
-        let is_crowd = restraint != Restraint::None || newest.at - self.recent[0].at < CROWD_WINDOW;
+        let quickest_s = recent.quickest().as_secs_f64();
+        let is_crowd = restraint != Restraint::None || newest.at - oldest.at < CROWD_WINDOW;
         if newest.at > self.learned_at && is_crowd {
             self.learn(quickest_s, restraint, now);
         }

@@ -20,6 +20,8 @@ struct Simulation {
     /// The round trips of the visitors, in ms, without any queue.
     distances: Range<u32>,
     addresses: u32,
+    /// Each of so many others dials 25 times a second, and takes 0.9 s for its handshake.
+    slow_addresses: u32,
     queue_s: f64,
     handshakes: Vec<(Instant, Duration)>,
 }
@@ -39,7 +41,17 @@ impl Simulation {
         let gate = Gate::new(move || *delay.lock());
         let (now, random) = (gate.stepped_at, StdRng::seed_from_u64(1));
         let gate = Gate { began: now, ..gate };
-        Self { gate, own_delay, now, random, distances, addresses: u32::MAX, queue_s: 0.0, handshakes: Vec::new() }
+        Self {
+            gate,
+            own_delay,
+            now,
+            random,
+            distances,
+            addresses: u32::MAX,
+            slow_addresses: 0,
+            queue_s: 0.0,
+            handshakes: Vec::new(),
+        }
     }
 
     fn run(&mut self, attempts_per_s: f64, seconds: u32) -> Outcome {
@@ -60,6 +72,11 @@ impl Simulation {
             for (_, round_trip) in self.handshakes.extract_if(.., |(end, _)| *end <= self.now) {
                 let from = AddressPrefix::V4(self.random.random_range(0..self.addresses));
                 self.gate.note_connection(from, Some(round_trip), self.now);
+            }
+            for address in 0..self.slow_addresses {
+                if !is_shut && self.random.random_bool(0.025) {
+                    self.gate.note_connection(AddressPrefix::V6(address.into()), Some(900 * MS), self.now);
+                }
             }
             open_at = if is_shut { open_at } else { self.now };
             outcome.longest_shut = outcome.longest_shut.max(self.now - open_at);
@@ -150,4 +167,13 @@ fn slow_handshakes_from_a_few_addresses_feign_no_queue() {
     simulation.run(20.0, 60);
     (simulation.distances, simulation.addresses) = (900..901, 3);
     assert_eq!(simulation.run(500.0, 20).admitted_share, 1.0);
+}
+
+#[test]
+fn a_dozen_slow_addresses_that_dial_all_the_time_keep_no_visitors_out() {
+    let mut simulation = Simulation::new(20..21);
+    simulation.run(15.0, 60);
+    simulation.slow_addresses = 12;
+    let outcome = simulation.run(15.0, 120);
+    assert!(outcome.admitted_share > 0.9, "{outcome:?}");
 }
