@@ -13,7 +13,7 @@ Caches, hints, cross-checks, checks of health and the last known state each had 
 
 ## What was measured
 
-Each row is one run of the model on one machine, with browsers that dial as Chromium does. Compilers shared its cores, so only large differences count. "After" is the share of the offered queries that were answered from 10 to 20 s after the fault.
+Each figure is one run of the model on one machine, with browsers that dial as Chromium does. Compilers shared its cores, so only large differences count. "After" is the share of the offered queries that were answered from 10 to 20 s after the fault.
 The parts were not switched off one at a time, so the gains of the doubling pauses, of staying, of the pool's limits and of the rarer hints are not known separately.
 
 | Scenario | Servers | Client | Answers a second in the fault | After | Failed queries |
@@ -25,9 +25,15 @@ The parts were not switched off one at a time, so the gains of the doubling paus
 | A needed laggard | 0.3.0's | Always patient | 910 | 0% | 13,628 |
 | A needed laggard | The prototype's gate | Always patient | 1,236 | 85% | 6 |
 | A needed laggard | The gate | The same, with the pool's window and late headers in the hint | 1,040 | 2% | 10,776 |
-| A needed laggard | The gate | **The same, and late writes stop at f + 1 servers** | 1,368 | **107%** | **0** |
+| A needed laggard | The gate | The same, and late writes stop at f + 1 servers | 1,368; 1,377; 1,064 | 107; 103; 8% | 0; 0; 9,106 |
+| Three faults | The gate | The same | 1,699 | 115% | 5 |
+| A needed laggard | A later gate | The same, and a placed write stays for 15 s and not 7 | 1,219; 1,090; 1,147 | 33; 1; 19% | 5,764; 10,922; 8,189 |
+| Three faults | The later gate | The same | 1,767 | 113% | 2 |
 
 **Neither half is enough alone.** No client that we tried survived with the old servers.
+
+**The client alone does not cure the laggard.** In each of the last four failures, headers grew older than 10 s while the links had room. Queries then piled up, and their late calls filled the links. A query cannot stay for longer on f + 1 stamps, since f liars and one honest laggard could hold it.
+Whether the longer stay of a placed write helps or harms is open. One run of each client with the other's gate gave 91% with it, and 107% without.
 
 ## Patience
 
@@ -39,7 +45,7 @@ The search that a calm hint allowed is gone, and so are a write's early copies. 
 ## Late writes
 
 With patience alone, each late write still made 12 calls, each on a new connection, and the writers sent 2,600 calls a second. A server holds a write's call for 8 s, so no evidence came back before the write had to go to every server.
-A copy now asks not to be held while the newest header is 2 s old. After f + 1 such replies the write only polls those servers. Writers then sent at most 1,480 calls a second, and handshakes stayed under 530 where they had passed 820.
+A copy now asks not to be held while the newest header is 2 s old. After f + 1 such replies the write only polls those servers. In a run that passed, writers then sent at most 1,480 calls a second, and handshakes stayed under 530 where they had passed 820.
 
 The flag is new so that older clients are still held. They would take a prompt reply as a reason to call the next server at once.
 **The cost:** while the chain is proven late, more than f faulty addresses can keep a write from an honest one until it expires. That takes lying mirrors in the client's list, or more faulty validators than the network tolerates. A receipt can also come up to 5 s later than it would.

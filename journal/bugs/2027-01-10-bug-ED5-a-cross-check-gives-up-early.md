@@ -14,3 +14,5 @@ An independent test of retired keys found it. After the one honest address had c
 **The cost.** Without an attestation, one dead address costs a new client 1.75 s and three more calls, where it cost nothing. With a timeout below that, such a client fails although an honest server answers. No count of answers could end the wait sooner, since all addresses but one may be the attacker's.
 
 **A wrong guess.** The wait was first counted from the end of the scouts' turn, as before. With patient scouts that made it 2.9 s among two addresses, so it now counts from the last call.
+
+**Review.** An independent review found that a reply with an attestation still waited for the cross-check beside it. With a timeout of 2 s and a dead server, 32 of 32 writes failed. An attestation now ends that wait, and every call of a cross-check asks for one. The test is `an_attestation_ends_the_wait`.

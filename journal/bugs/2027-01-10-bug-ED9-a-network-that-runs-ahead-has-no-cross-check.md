@@ -7,7 +7,7 @@ Two independent tests found it, one of retired keys and one of halts (CH6). With
 
 **The cause.** A client took its newest header's date for the time of its last use, and a date in the future counted as now.
 
-**The fix.** A home, now in version 4, records when the device accepted that header by its own clock. A record that is over a day away in either direction counts as sleep. An older home has no record, so its client cross-checks once.
+**The fix.** A home, now in version 4, records when the device accepted that header by its own clock. A record that is over a day away in either direction counts as sleep. An older home has no record, and goes by its header's date until it has one. It first counted as asleep, which an independent review showed to fail every request with a short timeout beside a paused server.
 
 **The test.** `a_device_has_slept_by_its_own_clock`.
 

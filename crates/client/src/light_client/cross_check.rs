@@ -107,7 +107,8 @@ impl<D: Platform> LightClientOn<D> {
         called: &[usize],
     ) -> bool {
         is_awaited.store(true, Relaxed);
-        if let Some((calls, until)) = own {
+        // An attestation may have come with the reply.
+        if let Some((calls, until)) = own.filter(|_| self.has_slept()) {
             // One that nobody answered before this reply came was made offline, and counts for nothing.
             let was_in_time = self.now().steady < until;
             if calls.await.is_some() && was_in_time {
@@ -313,14 +314,12 @@ impl<D: Platform> LightClientOn<D> {
         let (began, mut again_after) = (self.now().steady, FIRST_PAUSE);
         loop {
             let mut sent = call.clone();
-            let asked = is_brief.then(|| {
-                sent.target += "&brief";
-                self.ask_for_attestation(&mut sent)
-            });
+            sent.target += if is_brief { "&brief" } else { "" };
+            let asked = self.ask_for_attestation(&mut sent);
             let result = self.platform.call(sent, &AtomicUsize::new(0), budget, Purpose::CrossCheck).await;
             let again_at = self.now().steady.max(began + again_after);
             if again_at >= began + wait || !result.as_ref().is_err_and(Fault::may_pass) {
-                let is_attested = self.client().is_attested(asked.flatten());
+                let is_attested = self.client().is_attested(asked);
                 return (call, result, is_attested);
             }
             self.platform.sleep_until(again_at).await;

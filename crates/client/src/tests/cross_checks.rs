@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{CacheUse, Call, Error, Fault, LightClientOn, Limits, TrustedState};
 use std::{cell::Cell, time::Duration};
+use troth_model::{Attestation, Nonce, Publisher, SecretKey};
 
 const MS: Duration = Duration::from_millis(1);
 const DAY_MS: i64 = 86_400_000;
@@ -96,5 +97,42 @@ fn a_client_with_one_server_cross_checks_once_it_asks_a_cache() {
         phone.client().selector = crate::selector::ServerSelector::new(1, 3, 0);
         finish(&phone, phone.request_through_caches(short_query())).unwrap();
         assert_eq!(cross_checks(&phone), checks, "ED6");
+    }
+}
+
+/// The server that is asked first may withhold it.
+#[test]
+fn an_attestation_ends_the_wait_for_a_silent_address_however_short_the_timeout() {
+    for (timeout_ms, first) in [(500, 0), (2000, 0), (500, 1), (2000, 1)] {
+        let (mut stage, key) = (Stage::new(), SecretKey::from_seed([200; 32]));
+        stage.network.publishers = vec![Publisher { key: key.public(), url: String::new(), file_url: None }];
+        let phone = phone_on(stage, Limits { timeout: timeout_ms * MS, ..Limits::default() }, move |stage, call| {
+            if let Some(slot) = call.attestation.as_ref().filter(|_| call.server == 0) {
+                let nonce = hex::FromHex::from_hex(&call.target.split_once("attest=").unwrap().1[..64]).unwrap();
+                let signature = key.sign(&Attestation::message(stage.network.id, Nonce::batch([Nonce(nonce)]).hash()));
+                let attestation = Attestation { publisher: key.public(), signature, position: 0, path: Vec::new() };
+                slot.set(hex::encode(attestation.encode())).unwrap();
+            }
+            if call.server == HONEST { silent() } else { retired(stage, call) }
+        });
+        phone.prefer(first);
+        finish(&phone, phone.ask(&query())).unwrap();
+        assert!(phone.platform.steady.get() <= 100 * MS, "{:?}", phone.platform.steady);
+    }
+}
+
+#[test]
+fn a_home_of_version_3_goes_by_the_date_of_its_header() {
+    let earlier = phone(Limits::default(), retired);
+    finish(&earlier, earlier.ask(&query())).unwrap();
+    let signature_cache = earlier.client().signature_cache.clone();
+    let home = earlier.memory().encode(&signature_cache);
+    let home = TrustedState::decode(&[&[3], &home[1..home.len() - 16]].concat(), &signature_cache).unwrap();
+    for (after_ms, has_slept) in [(1000, false), (2 * DAY_MS, true), (-365 * DAY_MS, true)] {
+        let phone = phone(Limits::default(), retired);
+        phone.platform.began_ms.set(after_ms);
+        phone.recall_memory(home.clone());
+        finish(&phone, phone.ask(&query())).unwrap();
+        assert_eq!(cross_checks(&phone) > 0, has_slept);
     }
 }

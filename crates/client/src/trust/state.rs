@@ -169,6 +169,8 @@ impl TrustedState {
             Some(rival) => Some(rival),
             None => followed.and_then(|()| stored.newest.map(certify).transpose())?,
         };
+        // An older home has only its header's date to go by.
+        let heard_at = newest.as_ref().filter(|_| stored.version < 4).map_or(heard_at, |newest| newest.header().time);
         let epoch = trust.epoch().min(proofs.len() as u64);
         let mut memory = Self { newest, heard_at, epoch, addresses, ..Self::blank(signature_cache) };
         memory.turns.turn = turn;
