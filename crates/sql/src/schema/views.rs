@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use troth_model::{Binding, Catalogue, Referent, TableId, View};
 
-use crate::{Command, Plan, quoted_name};
+use crate::{Command, Meaning, Plan, quoted_name};
 
 /// The plan of all that the view gives. A compound plan holds its whole catalogue, which is no part of what it means, so it is
 /// given the `common` one.
@@ -14,7 +14,7 @@ pub(super) fn plan_of_view(name: &str, catalogue: &Catalogue, common: &Catalogue
         return None;
     };
     plan.compound.iter_mut().filter_map(Arc::get_mut).for_each(|compound| compound.catalogue = common.clone());
-    plan.reused_name = None;
+    plan.meaning = Meaning::EMPTY;
     Some(plan)
 }
 
