@@ -20,7 +20,7 @@ state: fixed
 **Tests.** The simulations in `catching_up`, and `a_replay_keeps_only_the_awaited_ids_and_no_room_for_more`.
 Four real validators with 110 MB of tails took 15,000 rows while one was paused. Its peak exceeded its peers' by 146 MB before the fix, and by 31 after. Each is one run on a crowded machine, the second of an unoptimised build.
 
-**Cost.** A client that accepts old answers gets none from such a server's own state. If the blocks up to the newest certificate are then lost everywhere, that server can no longer offer its peers the older state until it restarts. That was so before only after 256 blocks.
+**Cost.** A client that accepts old answers gets none from such a server's own state. If the blocks up to the newest certificate are then lost everywhere, that server can no longer offer the older state, to its peers or as the last known state, and a restart does not bring it back. That is new, and is open as SK5.
 
 **Wrong guess.** We first meant to treat the server as if it had just started. It would then have taken no writes, passed nothing on to its peers, shown no height, and held back the crowd with no bound. So `has_answered` now says what the presence of a state used to say.
 

@@ -136,6 +136,11 @@ impl Port {
         self.retired.drain(..self.retired.len().saturating_sub(RETIRED_MAX));
     }
 
+    /// Has the open socket take this machine's own callers again.
+    pub fn close_local(&mut self) {
+        self.local = None;
+    }
+
     pub fn resume(&mut self) -> io::Result<()> {
         if self.open.is_none() {
             self.open = Some(listen(&self.address, true, &self.ignored)?);
