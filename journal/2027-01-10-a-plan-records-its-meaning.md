@@ -37,8 +37,8 @@ Running networks get new rules only by a vote, so the check had to be one that r
 | **Report the enacted proposals whose bytes take one of the names away** | nothing | a rename or a drop of something that was read, whose name goes to nobody |
 
 Only the last was built. The others were ruled out by reading. An enacted proposal is a row with its whole encoding, and `LIKE` works on bytes. A table or a column loses its name only by a
-`Renaming`, whose encoding begins with the ids and the old name, and is frozen. For a view the pattern is its name with the length before it, because
-a materialized view can be dropped without its name being spelt, while whatever takes the name must spell it. A pattern is UTF-8, so an id above 127 is left out, which only widens the match.
+`Renaming`, whose encoding begins with the ids and the old name, and is frozen. A plain view loses its name only by a `DropView`. For a materialized view the pattern is its name with the length before it, because
+it can be dropped without its name being spelt, while whatever takes the name must spell it. A pattern is UTF-8, so an id above 127 is left out, which only widens the match.
 
 ## Cost
 

@@ -10,14 +10,21 @@ use troth_model::{
     wire,
 };
 
-use super::{Meaning, Resolved, Unerased};
+use super::{Meaning, Resolved, Unerased, name_of};
+
+/// The first byte of a [`troth_model::Alteration::DropView`], which the view's name follows.
+const DROP_VIEW_TAG: u8 = 7;
 
 impl Meaning {
     /// What a transaction must report beside its ranges, which go by ids that nobody writes once their names have passed on.
     pub fn range_of_names(&self, catalogue: &Catalogue) -> Option<Range> {
         let (table, _) = catalogue.find(proposals::NAME).filter(|_| !self.names.is_empty())?;
         let is_enacted = Condition::Not(Condition::IsNull(proposals::ENACTED_AT).into());
-        let takes_name = self.names.iter().map(|name| Condition::Like(proposals::ENCODED, name.pattern()));
+        // A view that has gone from `catalogue` may have been materialized.
+        let is_plain_view = |Resolved { name, object, .. }: &Resolved| {
+            name_of(*object, catalogue) == Some(name) && catalogue.materialized_view_named(name).is_none()
+        };
+        let takes_name = self.names.iter().map(|it| Condition::Like(proposals::ENCODED, it.pattern(is_plain_view(it))));
         Some(Range {
             table,
             condition: Condition::And(vec![is_enacted, Condition::Or(takes_name.collect())]),
@@ -46,13 +53,13 @@ impl Meaning {
 impl Resolved {
     /// A pattern for LIKE that every proposal matches by which this name comes to mean another object.
     ///
-    /// A table or a column must first lose its name, by a [`troth_model::Renaming`]. A materialized view can lose its name
-    /// without that being spelt out, but not the object that takes it.
-    fn pattern(&self) -> String {
+    /// A table or a column must first lose its name, by a [`troth_model::Renaming`], and a plain view by a `DropView`. Any other view
+    /// can lose its name without that being spelt out, but not the object that takes it.
+    fn pattern(&self, is_plain_view: bool) -> String {
         let mut bytes = match self.object {
             Dependency::Table(id) => wire::encode(&(id, None::<ColumnId>)),
             Dependency::Column(id, column) => wire::encode(&(id, Some(column))),
-            Dependency::View(_) => Vec::new(),
+            Dependency::View(_) => Vec::from_iter(is_plain_view.then_some(DROP_VIEW_TAG)),
         };
         bytes.extend(wire::encode(&(self.name.len() as u32)));
         // A pattern is UTF-8, so it can spell only the bytes after the last one that is not ASCII.
@@ -73,7 +80,7 @@ fn a_pattern_finds_the_renaming_of_its_object_among_any_bytes() {
     for (table, column) in ids.into_iter().flat_map(|id| [None, Some(2), Some(b'_')].map(|it| (id, it.map(ColumnId)))) {
         for name in names {
             let object = column.map_or(Dependency::Table(table), |column| Dependency::Column(table, column));
-            let pattern = Resolved { name: name.into(), object, is_written: true }.pattern();
+            let pattern = Resolved { name: name.into(), object, is_written: true }.pattern(false);
             let matches = |from: &str| {
                 let renaming = wire::encode(&Renaming { table, column, from: from.into(), to: "other".into() });
                 let encoded = Value::Bytes([&[0xf0, 0xb8, 1], &renaming[..], &[0x80]].concat());

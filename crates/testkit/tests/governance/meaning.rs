@@ -36,7 +36,7 @@ const REPLACEMENTS: [(&str, bool); 7] = [
     ("DROP VIEW shown; ALTER TABLE spare RENAME TO shown", true),
 ];
 
-const HARMLESS: [&str; 9] = [
+const HARMLESS: [&str; 11] = [
     "CREATE TABLE unrelated (cap INT PRIMARY KEY)",
     "ALTER TABLE caps ADD extra INT",
     "ALTER TABLE caps ADD extra INT NOT NULL DEFAULT 1",
@@ -45,6 +45,8 @@ const HARMLESS: [&str; 9] = [
     "CREATE VIEW wider AS SELECT * FROM shown",
     "ALTER TYPE flow ADD VALUE 'payment'",
     "COMMENT ON COLUMN caps.cap IS 'caps'",
+    "COMMENT ON VIEW shown IS 'For donors'",
+    "CREATE TABLE adverts (id INT PRIMARY KEY, shown INT)",
     RAISE,
 ];
 
@@ -122,6 +124,27 @@ fn only_the_names_that_a_transaction_has_used_count() {
     let sessions = queries.map(|query| network.begin(query));
     network.pass("ALTER TABLE caps RENAME note TO old; ALTER TABLE caps ADD note TEXT");
     assert_eq!(sessions.map(|it| network.commit(it)), [COMMITTED, COMMITTED, "conflict", "conflict"]);
+}
+
+/// The transaction is signed before the view is replaced, or after that.
+#[test]
+fn a_reader_of_a_view_aborts_whichever_kind_of_view_takes_the_name() {
+    let kinds = ["VIEW", "MATERIALIZED VIEW"];
+    for (old, new) in kinds.into_iter().flat_map(|old| kinds.map(|new| (old, new))) {
+        let mut network = with_caps();
+        network.pass(&format!("CREATE {old} sums AS SELECT pence, count(*) FROM caps GROUP BY pence"));
+        let mut sessions = [(); 2].map(|()| network.begin("SELECT * FROM sums"));
+        sessions.iter_mut().for_each(|it| _ = network.ask(it, "INSERT INTO notes VALUES (1, 1)").unwrap());
+        let [early, late] = sessions.map(|mut it| match network.chain.run(&mut it, "COMMIT") {
+            Ok(Ran::Commit(body)) => body,
+            _ => panic!("it has written"),
+        });
+        let early = network.chain.sign(&key(1), early);
+        network
+            .pass(&format!("DROP {old} sums; CREATE {new} sums AS SELECT pence, count(*) FROM spare GROUP BY pence"));
+        let endings = [network.include(early), network.end(late)];
+        assert_eq!(endings.each_ref().map(code), ["conflict"; 2], "{old}, {new}");
+    }
 }
 
 #[test]
