@@ -306,6 +306,9 @@ impl Transaction {
 
     /// Counts rows by a query, which the transaction reports if it `is_read`, or once the guard that comes next is rolled back.
     fn count(&mut self, ledger: &mut Ledger, table: TableId, condition: Condition, is_read: bool) -> Checked<u64> {
+        if self.has_savepoint() {
+            self.intent.meaning.note_rows(table, &condition, &ledger.catalogue());
+        }
         let plan = counting(ledger, table, Versions::Live, condition)?;
         if !troth_sql::scans_fit_in_request(plan.sources.iter().map(|source| &source.scan)) {
             let problem =

@@ -8,7 +8,7 @@
 
 mod at_commit;
 
-use troth_model::{Catalogue, ColumnId, Dependency, Hash, Height, Role, TableId};
+use troth_model::{Catalogue, ColumnId, Condition, Dependency, Hash, Height, Role, TableId};
 
 use crate::error::{ErrorKind, Span};
 use crate::{Plan, Source, SqlError};
@@ -53,6 +53,15 @@ impl Meaning {
         match self.names.iter_mut().find(|known| known.object == object && known.name == name) {
             Some(known) => known.is_written |= is_written,
             None => self.names.push(Resolved { name: name.into(), object, is_written }),
+        }
+    }
+
+    /// For rows that a plain write has told of, by its count or its error. A rollback leaves no write to hold to its plan.
+    pub fn note_rows(&mut self, id: TableId, condition: &Condition, catalogue: &Catalogue) {
+        let Some(table) = catalogue.table(id).filter(|table| !table.is_system()) else { return };
+        self.note_name(&table.name, Dependency::Table(id), true);
+        for (place, column) in table.visible_columns().filter(|&(place, _)| condition.mentions(place)) {
+            self.note_name(&column.name, Dependency::Column(id, place), true);
         }
     }
 

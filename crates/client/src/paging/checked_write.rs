@@ -131,8 +131,9 @@ impl PagedQuery {
                 let planned = checked.planned.iter().filter_map(|planned| planned.answer.answer.reads());
                 // The rows that an INSERT has selected are as much a cause of the error as those that they collide with.
                 let selected = checked.planned.iter().flat_map(|planned| planned.write.ranges.clone());
-                let ranges = selected.chain(planned.flat_map(|reads| reads.ranges)).chain(violation.ranges).collect();
                 let mut meaning = checked.planned.as_ref().map_or(Meaning::EMPTY, |it| it.write.plan.meaning.clone());
+                violation.ranges.iter().for_each(|range| meaning.note_rows(range.table, &range.condition, catalogue));
+                let ranges = selected.chain(planned.flat_map(|reads| reads.ranges)).chain(violation.ranges).collect();
                 (meaning.history, meaning.planned_at) = (self.history, None);
                 _ = checked.setup.failed_reads.set((Reads { height: warrant.as_of, ranges }, meaning));
                 return Err(AnswerError::Violation(violation.reason));

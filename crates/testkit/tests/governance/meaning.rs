@@ -297,3 +297,18 @@ fn what_was_seen_before_a_rollback_to_a_savepoint_stays_protected() {
         }
     }
 }
+
+#[test]
+fn what_a_failed_insert_has_shown_is_held_to_its_names() {
+    let swap = "ALTER TABLE caps RENAME id TO old; ALTER TABLE caps RENAME pence TO id";
+    for (change, ending) in [(REPLACEMENTS[1].0, "conflict"), (swap, "conflict"), (HARMLESS[2], COMMITTED)] {
+        let mut network = with_caps();
+        let mut session = network.begin("SAVEPOINT a");
+        assert!(network.ask(&mut session, "INSERT INTO caps VALUES (1, 0, 0)").is_err());
+        for sql in ["ROLLBACK TO a", "INSERT INTO notes VALUES (1, 1)"] {
+            network.ask(&mut session, sql).unwrap();
+        }
+        network.pass(change);
+        assert_eq!(network.commit(session), ending, "{change}");
+    }
+}
