@@ -5,7 +5,7 @@
 //! never missed. Any other proposal aborts nothing.
 
 use troth_model::{
-    Catalogue, ColumnId, Comparison, Condition, Dependency, Guard, Range, Statement, Version,
+    Catalogue, ColumnId, Comparison, Condition, Dependency, Guard, Range, Statement, TableId, Version,
     system::{erasures, proposals},
     wire,
 };
@@ -24,12 +24,20 @@ impl Meaning {
         let is_plain_view = |Resolved { name, object, .. }: &Resolved| {
             name_of(*object, catalogue) == Some(name) && catalogue.materialized_view_named(name).is_none()
         };
-        let takes_name = self.names.iter().map(|it| Condition::Like(proposals::ENCODED, it.pattern(is_plain_view(it))));
-        Some(Range {
-            table,
-            condition: Condition::And(vec![is_enacted, Condition::Or(takes_name.collect())]),
-            last: None,
-        })
+        // Each pattern counts against the quota, and `*` and ORMs name every column.
+        let whole = Vec::from_iter(self.names.iter().filter_map(|it| self.table_named_whole(it.object, catalogue)));
+        let is_covered = |it: &&Resolved| matches!(it.object, Dependency::Column(id, _) if whole.contains(&id));
+        let patterns = self.names.iter().filter(|it| !is_covered(it)).map(|it| it.pattern(is_plain_view(it)));
+        let patterns = patterns.chain(whole.iter().map(|&id| pattern_of_any_column(id)));
+        let takes_name = Condition::Or(patterns.map(|it| Condition::Like(proposals::ENCODED, it)).collect());
+        Some(Range { table, condition: Condition::And(vec![is_enacted, takes_name]), last: None })
+    }
+
+    /// The id of `object` if it is a table whose columns are all named, and a pattern can spell that id.
+    fn table_named_whole(&self, object: Dependency, catalogue: &Catalogue) -> Option<TableId> {
+        let Dependency::Table(id) = object else { return None };
+        let is_named = |(column, _)| self.names.iter().any(|it| it.object == Dependency::Column(id, column));
+        (id.0.to_le_bytes().is_ascii() && catalogue.table(id)?.visible_columns().all(is_named)).then_some(id)
     }
 
     /// The guard that fails if a value has been erased where the transaction relies on there being no erasure.
@@ -64,29 +72,47 @@ impl Resolved {
         bytes.extend(wire::encode(&(self.name.len() as u32)));
         // A pattern is UTF-8, so it can spell only the bytes after the last one that is not ASCII.
         let spelt = bytes.rsplit(|byte| !byte.is_ascii()).next().unwrap_or_default();
-        let mut pattern = String::from("%");
-        for letter in spelt.iter().map(|&byte| char::from(byte)).chain(self.name.chars()) {
-            pattern.extend(matches!(letter, '%' | '_' | '\\').then_some('\\').into_iter().chain([letter]));
-        }
-        pattern + "%"
+        pattern_around(spelt, &self.name, "%")
     }
+}
+
+/// It matches the [`troth_model::Renaming`] of any column of the table. The two wildcards stand for the column's id and the length of
+/// its name, which are ASCII.
+fn pattern_of_any_column(table: TableId) -> String {
+    pattern_around(&wire::encode(&(table, true)), "", "__\0\0\0%")
+}
+
+/// It matches anything, then `ascii` and `name` as they are, and then the pattern `rest`.
+fn pattern_around(ascii: &[u8], name: &str, rest: &str) -> String {
+    let mut pattern = String::from("%");
+    for letter in ascii.iter().map(|&byte| char::from(byte)).chain(name.chars()) {
+        pattern.extend(matches!(letter, '%' | '_' | '\\').then_some('\\').into_iter().chain([letter]));
+    }
+    pattern + rest
 }
 
 #[test]
 fn a_pattern_finds_the_renaming_of_its_object_among_any_bytes() {
-    use troth_model::{Renaming, TableId, Value, row};
+    use troth_model::{Renaming, Value, row};
     let ids = [0, 9, b'%'.into(), b'\\'.into(), b'_'.into(), 127, 128, 0xc3, 256, 1023].map(TableId);
     let names = ["a", "50%_\\", "größe", &"x".repeat(b'%'.into())];
     for (table, column) in ids.into_iter().flat_map(|id| [None, Some(2), Some(b'_')].map(|it| (id, it.map(ColumnId)))) {
         for name in names {
             let object = column.map_or(Dependency::Table(table), |column| Dependency::Column(table, column));
             let pattern = Resolved { name: name.into(), object, is_written: true }.pattern(false);
-            let matches = |from: &str| {
+            let matches = |pattern: &str, from: &str| {
                 let renaming = wire::encode(&Renaming { table, column, from: from.into(), to: "other".into() });
                 let encoded = Value::Bytes([&[0xf0, 0xb8, 1], &renaming[..], &[0x80]].concat());
-                Condition::Like(ColumnId(0), pattern.clone()).selects(&row::cells(&[encoded]))
+                Condition::Like(ColumnId(0), pattern.into()).selects(&row::cells(&[encoded]))
             };
-            assert!(matches(name) && !matches(&format!("{name}s")), "{table:?} {column:?} {name}");
+            assert!(matches(&pattern, name) && !matches(&pattern, &format!("{name}s")), "{table:?} {column:?} {name}");
+            if table.0.to_le_bytes().is_ascii() {
+                assert_eq!(
+                    matches(&pattern_of_any_column(table), name),
+                    column.is_some(),
+                    "{table:?} {column:?} {name}"
+                );
+            }
         }
     }
 }

@@ -148,6 +148,27 @@ fn a_reader_of_a_view_aborts_whichever_kind_of_view_takes_the_name() {
 }
 
 #[test]
+fn a_reader_of_every_column_pays_for_no_name_of_one() {
+    let columns = |count| Vec::from_iter((0..count).map(|n| format!("a_long_name_of_a_column_{n} INT"))).join(", ");
+    let mut network = with_caps();
+    network.pass(&format!("CREATE TABLE wide (id INT PRIMARY KEY, {})", columns(100)));
+    let mut sessions = [(); 3].map(|()| network.begin("SELECT * FROM wide"));
+    for (n, session) in sessions.iter_mut().enumerate() {
+        network.ask(session, &format!("INSERT INTO notes VALUES ({n}, 1)")).unwrap();
+    }
+    let [mut measured, beside_others, across_a_swap] = sessions;
+    let Ok(Ran::Commit(body)) = network.chain.run(&mut measured, "COMMIT") else { panic!("it has written") };
+    let bytes = network.chain.sign(&key(1), body).bytes().len();
+    assert!(bytes < 400, "{bytes}");
+
+    let others = (0..4).map(|n| format!("CREATE TABLE other_{n} (id INT PRIMARY KEY, {});", columns(100)));
+    network.pass(&String::from_iter(others));
+    assert_eq!(network.commit(beside_others), COMMITTED);
+    network.pass("ALTER TABLE wide RENAME id TO old; ALTER TABLE wide RENAME a_long_name_of_a_column_99 TO id");
+    assert_eq!(network.commit(across_a_swap), "conflict");
+}
+
+#[test]
 fn a_lone_write_that_is_computed_from_a_replaced_table_aborts() {
     let mut network = with_caps();
     let sql = "INSERT INTO paid SELECT id, cap FROM caps";
