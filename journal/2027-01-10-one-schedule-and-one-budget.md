@@ -33,7 +33,7 @@ The parts were not switched off one at a time, so the gains of the doubling paus
 **Neither half is enough alone.** No client that we tried survived with the old servers.
 
 **The client alone does not cure the laggard.** In each of the last four failures, headers grew older than 10 s while the links had room. Queries then piled up, and their late calls filled the links. A query cannot stay for longer on f + 1 stamps, since f liars and one honest laggard could hold it.
-Whether the longer stay of a placed write helps or harms is open. One run of each client with the other's gate gave 91% with it, and 107% without.
+The longer stay of a placed write has no measured gain. With the earlier gate it gave 91 and 117%, and the shorter stay with the later gate gave 107 and 14%.
 
 ## Patience
 
