@@ -125,7 +125,7 @@ def dv1_a_second_create_type_replaces_the_first(net: Network, trigger: bool) -> 
     raise BugShown("the second declaration has replaced the first")
 
 
-def pl1_a_wider_type_changes_an_open_transactions_answer(net: Network, trigger: bool) -> None:
+def pn1_a_wider_type_changes_an_open_transactions_answer(net: Network, trigger: bool) -> None:
     """A sum of `BIGINT`s is `NUMERIC`, so its division is no longer whole. The control widens another column."""
     net.up("CREATE TABLE gifts (id INT PRIMARY KEY, pence INT, other INT);")
     net.sql("INSERT INTO gifts VALUES (1, 1675, 0)")
