@@ -16,6 +16,7 @@ mod orms;
 mod replica;
 mod restarts;
 mod savepoints;
+mod schema_diff;
 mod scripts;
 mod settings;
 mod transactions;
