@@ -29,6 +29,7 @@ def op10_a_damaged_log_keeps_an_erased_value(net: Network, trigger: bool) -> Non
     net.wait_for("server-3", "installed the snapshot")
 
     net.wait_for_height(net.sql("ERASE name FROM payees WHERE id = 1")["height"] + 1, server=3)
+    until(lambda: not net.files_with("server-3/data/state", name), "the name has left the state")
     until(lambda: net.metric("troth_unscrubbed_erasures", server=3) == 0, "the scrub has ended")
     # docs/erasure.md says how long the log and `kept-N` hold it.
     left = [path for path in net.files_with("server-3", name) if not re.search("data/(log/|kept-)", path)]
