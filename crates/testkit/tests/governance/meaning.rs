@@ -36,7 +36,7 @@ const REPLACEMENTS: [(&str, bool); 7] = [
     ("DROP VIEW shown; ALTER TABLE spare RENAME TO shown", true),
 ];
 
-const HARMLESS: [&str; 9] = [
+const HARMLESS: [&str; 11] = [
     "CREATE TABLE unrelated (cap INT PRIMARY KEY)",
     "ALTER TABLE caps ADD extra INT",
     "ALTER TABLE caps ADD extra INT NOT NULL DEFAULT 1",
@@ -45,6 +45,8 @@ const HARMLESS: [&str; 9] = [
     "CREATE VIEW wider AS SELECT * FROM shown",
     "ALTER TYPE flow ADD VALUE 'payment'",
     "COMMENT ON COLUMN caps.cap IS 'caps'",
+    "COMMENT ON VIEW shown IS 'For donors'",
+    "CREATE TABLE adverts (id INT PRIMARY KEY, shown INT)",
     RAISE,
 ];
 
@@ -122,6 +124,48 @@ fn only_the_names_that_a_transaction_has_used_count() {
     let sessions = queries.map(|query| network.begin(query));
     network.pass("ALTER TABLE caps RENAME note TO old; ALTER TABLE caps ADD note TEXT");
     assert_eq!(sessions.map(|it| network.commit(it)), [COMMITTED, COMMITTED, "conflict", "conflict"]);
+}
+
+/// The transaction is signed before the view is replaced, or after that.
+#[test]
+fn a_reader_of_a_view_aborts_whichever_kind_of_view_takes_the_name() {
+    let kinds = ["VIEW", "MATERIALIZED VIEW"];
+    for (old, new) in kinds.into_iter().flat_map(|old| kinds.map(|new| (old, new))) {
+        let mut network = with_caps();
+        network.pass(&format!("CREATE {old} sums AS SELECT pence, count(*) FROM caps GROUP BY pence"));
+        let mut sessions = [(); 2].map(|()| network.begin("SELECT * FROM sums"));
+        sessions.iter_mut().for_each(|it| _ = network.ask(it, "INSERT INTO notes VALUES (1, 1)").unwrap());
+        let [early, late] = sessions.map(|mut it| match network.chain.run(&mut it, "COMMIT") {
+            Ok(Ran::Commit(body)) => body,
+            _ => panic!("it has written"),
+        });
+        let early = network.chain.sign(&key(1), early);
+        network
+            .pass(&format!("DROP {old} sums; CREATE {new} sums AS SELECT pence, count(*) FROM spare GROUP BY pence"));
+        let endings = [network.include(early), network.end(late)];
+        assert_eq!(endings.each_ref().map(code), ["conflict"; 2], "{old}, {new}");
+    }
+}
+
+#[test]
+fn a_reader_of_every_column_pays_for_no_name_of_one() {
+    let columns = |count| Vec::from_iter((0..count).map(|n| format!("a_long_name_of_a_column_{n} INT"))).join(", ");
+    let mut network = with_caps();
+    network.pass(&format!("CREATE TABLE wide (id INT PRIMARY KEY, {})", columns(100)));
+    let mut sessions = [(); 3].map(|()| network.begin("SELECT * FROM wide"));
+    for (n, session) in sessions.iter_mut().enumerate() {
+        network.ask(session, &format!("INSERT INTO notes VALUES ({n}, 1)")).unwrap();
+    }
+    let [mut measured, beside_others, across_a_swap] = sessions;
+    let Ok(Ran::Commit(body)) = network.chain.run(&mut measured, "COMMIT") else { panic!("it has written") };
+    let bytes = network.chain.sign(&key(1), body).bytes().len();
+    assert!(bytes < 400, "{bytes}");
+
+    let others = (0..4).map(|n| format!("CREATE TABLE other_{n} (id INT PRIMARY KEY, {});", columns(100)));
+    network.pass(&String::from_iter(others));
+    assert_eq!(network.commit(beside_others), COMMITTED);
+    network.pass("ALTER TABLE wide RENAME id TO old; ALTER TABLE wide RENAME a_long_name_of_a_column_99 TO id");
+    assert_eq!(network.commit(across_a_swap), "conflict");
 }
 
 #[test]
@@ -272,5 +316,20 @@ fn what_was_seen_before_a_rollback_to_a_savepoint_stays_protected() {
             assert_eq!(network.run(2, other), COMMITTED);
             assert_eq!(network.commit(session), ending, "{seen}");
         }
+    }
+}
+
+#[test]
+fn what_a_failed_insert_has_shown_is_held_to_its_names() {
+    let swap = "ALTER TABLE caps RENAME id TO old; ALTER TABLE caps RENAME pence TO id";
+    for (change, ending) in [(REPLACEMENTS[1].0, "conflict"), (swap, "conflict"), (HARMLESS[2], COMMITTED)] {
+        let mut network = with_caps();
+        let mut session = network.begin("SAVEPOINT a");
+        assert!(network.ask(&mut session, "INSERT INTO caps VALUES (1, 0, 0)").is_err());
+        for sql in ["ROLLBACK TO a", "INSERT INTO notes VALUES (1, 1)"] {
+            network.ask(&mut session, sql).unwrap();
+        }
+        network.pass(change);
+        assert_eq!(network.commit(session), ending, "{change}");
     }
 }
