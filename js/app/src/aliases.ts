@@ -4,6 +4,7 @@
 import { type Column, type Sql, sql } from "troth";
 import { hasMarks } from "./erasure";
 import { witness } from "./lies";
+import { markName } from "./mark-name";
 import { trusted } from "./trust";
 
 const PREFIX = "app:";
@@ -29,9 +30,9 @@ export async function columnsOf(table: Sql, signal: AbortSignal) {
   const erasable = (await hasMarks()) ? columns.filter(isFreeText) : [];
   /** They follow `alias.*`, so that a file tells an erased value from an empty one. */
   const marksOf = (alias: Sql) =>
-    erasable.reduce(
-      (all, { name }) => sql`${all}, erased_at(${alias}.${quoted(name)}) AS ${quoted(savedName(`${name}_erased_at`))}`,
-      sql``,
-    );
+    erasable.reduce((all, column) => {
+      const mark = markName(column.name, columns.indexOf(column), savedName);
+      return sql`${all}, erased_at(${alias}.${quoted(column.name)}) AS ${quoted(mark)}`;
+    }, sql``);
   return { has, savedName, marksOf, height: warrant.asOf };
 }

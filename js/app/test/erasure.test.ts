@@ -162,6 +162,14 @@ test("an erased memo is marked on its fund's page, among its donor's gifts, in i
   await expect(page.getByText("No entry was changed")).toBeVisible();
 });
 
+test("a file is saved beside a column whose name leaves no room for its mark's", async ({ page }) => {
+  await enact(`ALTER TABLE entries ADD COLUMN ${"n".repeat(54)} TEXT`);
+  await enact("ERASE memo FROM entries WHERE id = 103");
+  await page.goto(`${net.url}#/entry/103`);
+  await enter(page, "Save");
+  expect(readFileSync(await saved(page, "As CSV"), "utf8")).toMatch(/,memo_erased_at,erased_at_\d+\b/);
+});
+
 test("among many erasures, a fund's own are still found", async ({ page }) => {
   const values = Array.from({ length: 600 }, (_, n) => `(${1000 + n}07, 7, 7, 'donation', 5, now(), 'x')`);
   await net.sql(`INSERT INTO entries (id, charity, fund, kind, amount, at, memo) VALUES ${values}`, 7);

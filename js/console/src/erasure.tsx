@@ -2,14 +2,16 @@
 
 import { type AnyRow, type Column, type Sql, sql } from "troth";
 import type { Table } from "troth/governance";
-import { moment } from "./from-app";
+import { markName, moment } from "./from-app";
 import { type GridColumn, plainColumn } from "./parts/grid";
 import { identifier } from "./values";
 
 /** The name of the mark of each column that has one, in a statement and in a saved file. */
 function marksOf({ columns }: Table): Map<string, string> {
   const free = (name: string): string => (columns.some((one) => one.name === name) ? free(`_${name}`) : name);
-  return new Map(columns.filter(({ isErasable }) => isErasable).map(({ name }) => [name, free(`${name}_erased_at`)]));
+  return new Map(
+    columns.flatMap(({ name, isErasable }, place) => (isErasable ? [[name, markName(name, place, free)]] : [])),
+  );
 }
 
 /** It stands for `*`. */

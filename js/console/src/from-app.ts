@@ -5,6 +5,7 @@ export { elapsedMs } from "../../app/src/clock";
 export { csvCell, csvLine } from "../../app/src/csv";
 export { download } from "../../app/src/download";
 export { draftOf, type Fields } from "../../app/src/draft";
+export { markName } from "../../app/src/mark-name";
 export { grouped, parseNumber } from "../../app/src/money";
 export { allowOwnWorkers } from "../../app/src/own-workers";
 export { Field, Form, useAction } from "../../app/src/parts/form";

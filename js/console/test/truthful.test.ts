@@ -180,6 +180,17 @@ test("open pages follow an erasure and a rename, and mark the erased value", asy
   await expect(query.getByText("An erased value reads as empty here")).toBeVisible();
 });
 
+test("an erased column whose name leaves no room for its mark's is shown and saved", async ({ page }) => {
+  const long = "é".repeat(27);
+  await members.enact(`ALTER TABLE people RENAME name TO "${long}"`);
+  await members.enact(`ERASE "${long}" FROM people WHERE id = 1`);
+  await page.goto(`${site.url}#/table?name=people`);
+  await expect(cells(page)).toHaveText(["1", /^Erased on .* UTC$/, "Ami", "History"]);
+  expect(readFileSync(await saved(page, "Save as CSV"), "utf8")).toMatch(/,alias,erased_at_2\r\n1,,Ami,\d{4}-/);
+  await page.goto(`${site.url}#/table?name=people&tab=history`);
+  await expect(page.locator(".grid")).toContainText(/Erased on/);
+});
+
 test("a page that was opened in an outage recovers by itself", async ({ page, context }) => {
   await page.goto(`${site.url}#/key`);
   await expect(page.getByRole("heading", { name: "Your key" })).toBeVisible();
