@@ -61,7 +61,9 @@ impl<'a> Schemas<'a> {
         };
         let (own, others) = (spelt(now, self.now), spelt(wanted, self.wanted));
         let mut texts = Unmatched::new(own.iter(), others.iter());
-        texts.pair_off(|own, other| own.0 == other.0 && widths(own.1) == widths(other.1));
+        // `troth dump` writes no cast, so in a dump only a column's new type shows that a width has changed.
+        let is_width_unknown = |own| self.is_dump && reads_same_types(own, now, wanted);
+        texts.pair_off(|own, other| own.0 == other.0 && (is_width_unknown(own.1) || widths(own.1) == widths(other.1)));
         let mut rules = Unmatched::new(texts.unwanted.iter().map(|it| it.1), texts.missing.iter().map(|it| it.1));
         if self.is_dump {
             let is_replaced = |own: &Rule| {
@@ -181,6 +183,12 @@ impl<'a> Schemas<'a> {
 
 fn visible(table: &Table) -> impl Iterator<Item = ColumnId> {
     table.visible_columns().map(|(id, _)| id)
+}
+
+/// Whether each column that this rule of `now` reads has the same type in `wanted`.
+fn reads_same_types(rule: &Rule, now: &Table, wanted: &Table) -> bool {
+    let mut read = now.visible_columns().filter(|(id, _)| rule.kind.reads(*id));
+    read.all(|(_, own)| wanted.visible_columns().any(|(_, other)| other.name == own.name && other.kind == own.kind))
 }
 
 /// The width of each operation on integers, which decides the rows that overflow. A rule's SQL does not show it.

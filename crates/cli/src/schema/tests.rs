@@ -152,6 +152,17 @@ fn a_check_is_compared_with_the_width_of_its_arithmetic() {
 }
 
 #[test]
+fn a_check_keeps_its_width_through_a_dump_unless_its_column_is_widened() {
+    let table = |columns: &str| schema(&format!("CREATE TABLE t (id INT PRIMARY KEY, {columns})"));
+    let proposals = |now: &str, dumped: &str| {
+        Migration::new(&table(now), &Wanted { catalogue: table(dumped), is_dump: true }, &[]).unwrap().proposals
+    };
+    assert!(proposals("n INT CHECK (n::bigint * n > 0)", "n INT CHECK (n * n > 0)").is_empty());
+    let widened = proposals("n INT CHECK (n * n > 0)", "n BIGINT CHECK (n * n > 0)");
+    assert_eq!(widened[0].statements[0], "ALTER TABLE t DROP CONSTRAINT t_n_check");
+}
+
+#[test]
 fn a_unique_index_comes_with_what_it_includes() {
     let table = "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT);";
     let index = "CREATE UNIQUE INDEX u ON t (a) INCLUDE (b)";
