@@ -116,3 +116,15 @@ fn an_index_may_have_the_name_that_troth_would_give_to_that_of_a_unique() {
     let diff = diff_after(&site, "CREATE INDEX u_code_idx ON u (code, other)");
     assert_eq!(diff.stdout.split("$q0$").nth(1), Some("\nCREATE INDEX ON u (code, other);\n"));
 }
+
+#[test]
+fn a_view_may_read_marks_that_its_file_declares_after_it() {
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, m TEXT);";
+    let (view, marks) = ("CREATE VIEW v AS SELECT id, erased_at(m) FROM t;", "ALTER TABLE t ALTER m SET ERASABLE;");
+    let site = site_on(&[table, marks, view].concat());
+    for file in [[table, view, marks], [table, marks, view]] {
+        site.write("wanted.sql", file.concat());
+        let diff = site.run(&["schema", "diff", "wanted.sql", "--network", "net/network.json", "--home", "home"]);
+        assert_eq!((diff.code, &*diff.stdout), (0, ""), "{}", diff.stderr);
+    }
+}
