@@ -41,6 +41,7 @@ Each row is one run of [the model](../crates/troth/tests/collapse/model.py), of 
 | `machines --short 1.0` | The same | 1,981 | 101% | 0 |
 | `laggard`, three runs | The pace | 1,388; 1,365; 1,356 | 101; 104; 104% | 0 |
 | `faults`, three runs | Before the pace, with it, and with the review's fixes | 1,881; 1,769; 1,906 | 104; 109; 102% | 0; 2; 0 |
+| `laggard` | With the review's fixes, while the host withheld 6 of the 14 cores | 203 | **1%** | 22,024 |
 | `surge --surge 2` for 20 s | An early build of the gate | 3,477 | 103% | 0 |
 | **`machines`** (`--short 0.9`) | Everything | 926 | **0%** | 69,871 |
 
