@@ -43,6 +43,7 @@ Each row is one run of [the model](../crates/troth/tests/collapse/model.py), of 
 | `faults`, three runs | Before the pace, with it, and with the review's fixes | 1,881; 1,769; 1,906 | 104; 109; 102% | 0; 2; 0 |
 | `laggard` | With the review's fixes, while the host withheld 6 of the 14 cores | 203 | **1%** | 22,024 |
 | `surge --surge 2` for 20 s | An early build of the gate | 3,477 | 103% | 0 |
+| **`surge --surge 3`** for 20 s | Everything | 2,003 | **0%** | 29,301 |
 | **`machines`** (`--short 0.9`) | Everything | 926 | **0%** | 69,871 |
 
 In two of the three runs with the pace, writes fell to 40 and 65 rows a second, and 3,745 and 2,375 failed. In one of those, the slowest 1% of queries were not under a second again before the run ended. In the third run the laggard kept up.
