@@ -52,7 +52,7 @@ fn a_write_that_is_refused_does_not_run_through_the_servers() {
 fn a_query_stays_for_a_while_with_a_server_that_shows_the_chain_to_be_late_and_then_asks_all() {
     let stage = Stage::new();
     for seed in 0..50 {
-        let old = soon(stage.reply(Script { time: Timestamp(0), ..Script::at(1) }));
+        let old = soon(stage.reply(Script { time: Timestamp(START.0 - 15_000), ..Script::at(1) }));
         let mut early = BTreeSet::new();
         let respond = |call: &Call, now: Now| {
             early.extend((now.steady < 10_000 * MS).then_some(call.server));

@@ -259,7 +259,8 @@ fn a_saved_answer_records_its_planner_and_a_newer_one_asks_for_an_update() {
         output
     };
     verify(&saved).expect("verified");
-    verify(&saved.replace(&planner, "")).expect("verified");
+    // A release that recorded no planner could not have read a network under these rules.
+    verify(&saved.replace(&planner, "")).expect("refused");
     for newer in [
         saved.replace(&planner, ",\"planner\":1000"),
         saved.replace(&planner, ",\"hints\":[],\"planner\":1000"),
