@@ -24,10 +24,11 @@ The seeded test of features still starts from the folders of format 3, and nobod
 - Of the worst known bugs, these parts remain. WR11 still holds for constraints. CH7 and CH9 are fixed only under rules 5, and CH3 is not fixed under rules 1 to 3. Text that KN16 left behind is not cleared. Under rules 3 and 4 only the mempool guards against RF1.
 - KN4 and KN5 are open, and the importer has grown from 10,780 lines to over 12,200.
 - Three independent tests found 12 bugs, of which 7 are fixed. Reviews of the fixes found 34 more, and most of those are fixed. The README lists 149 known issues, and 44 of them have no test.
-- The fixes that answered those reviews had no second review, nor had the bound below.
+- The fixes that answered those reviews had no second review, nor had the first two fixes below.
 
 ## What the whole suite showed
 
 - A query stayed for half of its time with a liar whose stamps showed the chain a week late, so the one honest server was asked last. `clocks.rs` caught it. A request now stays only where the lateness is under a minute, since an honest server would prove a longer stall.
+- A publisher's first check asked every server for an attestation, which the publisher itself then refused for lack of a lease. Each server took it for silent for a second, in which visitors cross-checked. `bench.rs` caught it as 122 connections for 89 visits. A prompt 503 no longer counts as silence, and six runs each had 89.
 - Four tests reached the limit of five minutes for a hang while every other step ran beside them. One asks the wasm twin for each verdict, and three start psql for each letter of a script. They have longer limits now, and their assertions are unchanged.
 - The code of `SELECT DISTINCT` has moved to the second download, which keeps the first under its ceiling.

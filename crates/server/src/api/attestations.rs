@@ -14,7 +14,7 @@ use tokio::{
     sync::{Semaphore, mpsc, oneshot},
     time::{Instant, sleep, timeout},
 };
-use troth_client::{Call, Servers};
+use troth_client::{Call, Fault, Servers};
 use troth_model::{Attestation, Hash, Network, Nonce, PublicKey, Publisher, ServerAddress, Signature};
 use troth_node::Status;
 
@@ -178,6 +178,8 @@ impl Link {
             let mut call = std::pin::pin!(self.server.send(Call { bytes_max: 1 << 10, ..call }));
             let prompt = timeout(WAIT_MAX, &mut call).await.ok();
             let is_late = prompt.is_none();
+            // A publisher that is busy with its first check refuses at once, which holds up no reply, and signs a moment later.
+            let lacks_lease = matches!(prompt, Some(Err(Fault::Refused { status: 503, .. })));
             let signature = prompt.and_then(|reply| reply.ok()?.body[..].try_into().ok()).map(Signature);
             // A publisher that has yet to hear of a new epoch signs for the old one, which no client of this server could use.
             let message = Attestation::message(epoch_start, root);
@@ -185,7 +187,7 @@ impl Link {
             if signature.is_some() {
                 *self.signed_at.lock() = Some(Instant::now());
                 *self.probe_at.lock() = None;
-            } else if !is_late || self.signed_at.lock().is_none_or(|at| at < now) {
+            } else if !lacks_lease && (!is_late || self.signed_at.lock().is_none_or(|at| at < now)) {
                 // Had it signed another batch meanwhile, this call would merely have lost packets.
                 *self.probe_at.lock() = Some(Instant::now() + PROBE_EVERY);
             }
