@@ -96,6 +96,12 @@ pub struct Rules {
     pub approvals_undo_revocations: bool,
     /// Whether the reason for which a job has failed leaves out text that could be erased from its row.
     pub withholds_text_from_jobs: bool,
+    /// Whether a schema file is refused if validators would keep an `erased_at` or an `erased_by` as a NULL.
+    pub refuses_absent_marks: bool,
+    /// Whether an insert takes its ids out of their reserved range, unless their column is unique by itself.
+    pub uses_up_reserved_ids: bool,
+    /// Whether a block that renames or drops a table spells the privileges in `troth_key_scopes` again.
+    pub respells_scopes: bool,
     /// A transaction that needs more work units is rejected.
     pub transaction_work_max: u64,
     /// Changing rows in their indexes may take so many units more, for as long as the changes take little memory.
@@ -172,6 +178,9 @@ impl Rules {
         witnesses_await_notice: false,
         approvals_undo_revocations: false,
         withholds_text_from_jobs: false,
+        refuses_absent_marks: false,
+        uses_up_reserved_ids: false,
+        respells_scopes: false,
         transaction_work_max: 600_000,
         extra_change_work: 0,
         block_work_max: 2_000_000,
@@ -256,6 +265,9 @@ impl Rules {
         witnesses_await_notice: true,
         approvals_undo_revocations: true,
         withholds_text_from_jobs: true,
+        refuses_absent_marks: true,
+        uses_up_reserved_ids: true,
+        respells_scopes: true,
         ..*Self::V4
     };
 

@@ -334,6 +334,6 @@ impl<'a> Ledger<'a> {
                 return Err(error);
             }
         }
-        Ok(())
+        if let Err(Failure::Store(error)) = scope::follow_renames(tables) { Err(error) } else { Ok(()) }
     }
 }

@@ -6,8 +6,7 @@
 use super::{Failure, generate, rules, tables::Tables};
 use std::ops::RangeInclusive;
 use troth_model::{
-    Cell, Column, ColumnId, Comparison, Condition, GeneratedColumn, Reason, TableId, Transaction, Type, Undefined,
-    Uuid, Value,
+    Cell, Column, ColumnId, Condition, GeneratedColumn, Reason, TableId, Transaction, Type, Undefined, Uuid, Value,
     reason::Name,
     row::{self, Cells},
     system::{id_ranges, members},
@@ -56,12 +55,7 @@ impl OwnIds {
         if self.last_found.as_ref().is_some_and(|(column, ids)| *column == of && ids.contains(&id)) {
             return Ok(true);
         }
-        let condition = Condition::And(vec![
-            of.id_ranges(),
-            Condition::Compare(id_ranges::LAST_ID, Comparison::GreaterOrEqual, id.into()),
-            Condition::Compare(id_ranges::FIRST_ID, Comparison::LessOrEqual, id.into()),
-        ]);
-        let Some(bytes) = tables.select(ranges, &condition, 1)?.pop() else { return Ok(false) };
+        let Some(bytes) = tables.select(ranges, &of.range_with(id), 1)?.pop() else { return Ok(false) };
         let range = row::decode(tables.table(ranges)?, &bytes)?;
         let int = |column| row::cell(&range, column).int().unwrap_or_default();
         let is_own = int(id_ranges::MEMBER) == self.member && tables.time.int() <= int(id_ranges::EXPIRY_MS);

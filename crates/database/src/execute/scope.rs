@@ -7,10 +7,13 @@ use super::{Failure, tables::Tables};
 use crate::State;
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Height, KeyScope, Malformed, Privilege, PublicKey, Quota, Reason, Table, TableId, Timestamp,
-    Version, row, system::key_scopes, wire,
+    Catalogue, Cell, ColumnId, Condition, Height, KeyScope, Malformed, Privilege, PublicKey, Quota, Reason, Table,
+    TableId, Timestamp, Version, row, system::key_scopes, wire,
 };
 use troth_trie::StoreError;
+
+/// A rename looks at no more keys with privileges, since no transaction pays for that.
+const RESPELT_MAX: usize = 20_000;
 
 #[derive(Clone, Default)]
 pub(super) struct ScopedKey {
@@ -112,6 +115,28 @@ pub(super) fn record_usage(tables: &mut Tables, member: i64, key: &PublicKey, us
     add(tables, member, key, &old.scope, Usage { height: usage.height.max(old.usage.height), ..usage })
 }
 
+/// Call it after the block's transactions. If the block has renamed a table, the scopes list it by its new name.
+pub(super) fn follow_renames(tables: &mut Tables) -> Result<(), Failure> {
+    let (old, new) = (tables.schema().catalogue.tables(), tables.next_catalogue.iter().flat_map(Catalogue::tables));
+    let has_renamed = old.iter().zip(new).any(|(old, new)| old.name != new.name);
+    let Some(id) = tables.schema().key_scopes.filter(|_| has_renamed && tables.parent.rules().respells_scopes) else {
+        return Ok(());
+    };
+    let table = tables.table(id)?;
+    let Some(privileges) = table.column("privileges") else { return Ok(()) };
+    for bytes in tables.select(id, &Condition::Not(Condition::IsNull(privileges).into()), RESPELT_MAX)? {
+        let (cells, scoped) = (row::decode(table, &bytes)?, ScopedKey::from_row(table, &bytes)?);
+        let spelt = spelt_privileges(tables, &scoped.scope);
+        if row::cell(&cells, privileges).bytes() != spelt.as_deref().map(str::as_bytes)
+            && let [_, _, Cell::Bytes(key), Cell::Int(member), ..] = cells[..]
+            && let Ok(key) = key.try_into()
+        {
+            record_usage(tables, member, &PublicKey(key), scoped.usage)?;
+        }
+    }
+    Ok(())
+}
+
 /// The table, and the key's row in it.
 type Found = (TableId, Arc<[u8]>);
 
@@ -128,12 +153,7 @@ fn remove(tables: &mut Tables, key: &PublicKey) -> Result<Option<ScopedKey>, Fai
 
 fn add(tables: &mut Tables, member: i64, key: &PublicKey, scope: &KeyScope, usage: Usage) -> Result<(), Failure> {
     let Some(id) = tables.schema().key_scopes else { return Ok(()) };
-    let spell = |Privilege { write, table }: &Privilege| match table.and_then(|id| tables.schema().catalogue.table(id))
-    {
-        Some(table) => format!("{write} ON {}", table.name),
-        None => write.to_string(),
-    };
-    let privileges = scope.privileges.as_ref().map(|all| Vec::from_iter(all.iter().map(spell)).join(", "));
+    let privileges = spelt_privileges(tables, scope);
     let encoded = wire::encode(scope);
     let cells = [
         Cell::Int(tables.version().0),
@@ -149,6 +169,16 @@ fn add(tables: &mut Tables, member: i64, key: &PublicKey, scope: &KeyScope, usag
         Cell::Bytes(&encoded),
     ];
     tables.add(id, &cells)
+}
+
+fn spelt_privileges(tables: &Tables, scope: &KeyScope) -> Option<String> {
+    let next = tables.next_catalogue.as_ref().filter(|_| tables.parent.rules().respells_scopes);
+    let catalogue = next.unwrap_or(&tables.schema().catalogue);
+    let spell = |Privilege { write, table }: &Privilege| match table.and_then(|id| catalogue.table(id)) {
+        Some(table) => format!("{write} ON {}", table.name),
+        None => write.to_string(),
+    };
+    scope.privileges.as_ref().map(|all| Vec::from_iter(all.iter().map(spell)).join(", "))
 }
 
 fn like(key: &PublicKey) -> [Cell<'_>; 3] {

@@ -108,11 +108,12 @@ impl<'a> Run<'_, 'a> {
                     let missing = rows.iter().map(|values| table.declared().len().saturating_sub(values.len()));
                     self.tables.work.charge(missing.sum::<usize>() as u64)?;
                 }
-                let rows = generate::filled(self.tables, *id, rows, &mut |tables, of, id| {
+                let filled = generate::filled(self.tables, *id, rows, &mut |tables, of, id| {
                     self.own_ids.contains(tables, of, id)
                 })?;
+                super::used_ids::use_up(self.tables, *id, rows)?;
                 let new =
-                    rows.iter().map(|values| inserted(rules, table, since, values)).collect::<Result<Vec<_>, _>>();
+                    filled.iter().map(|values| inserted(rules, table, since, values)).collect::<Result<Vec<_>, _>>();
                 self.write(*id, None, &[], new.map_err(Failure::Rejected)?)
             }
             Statement::Update { table: id, set, condition } => {

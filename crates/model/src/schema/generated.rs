@@ -22,6 +22,15 @@ pub struct GeneratedColumn {
 }
 
 impl GeneratedColumn {
+    /// True of its row in `troth_id_ranges` that has this `id`.
+    pub fn range_with(self, id: i64) -> Condition {
+        Condition::And(vec![
+            self.id_ranges(),
+            Condition::Compare(id_ranges::LAST_ID, crate::Comparison::GreaterOrEqual, id.into()),
+            Condition::Compare(id_ranges::FIRST_ID, crate::Comparison::LessOrEqual, id.into()),
+        ])
+    }
+
     /// True of its rows in `troth_id_ranges`.
     pub fn id_ranges(self) -> Condition {
         let of_table = Condition::equal(id_ranges::TABLE_ID, i64::from(self.table.0).into());

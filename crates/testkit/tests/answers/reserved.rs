@@ -333,3 +333,39 @@ fn no_reservations_can_stop_the_inserts_of_others() {
     commit(chain, 0, "INSERT INTO stamps DEFAULT VALUES");
     expect(chain, "SELECT id FROM stamps", "16384");
 }
+
+#[test]
+fn no_two_rows_get_one_reserved_id_although_their_column_is_not_unique() {
+    for (rules, is_checked) in [(Rules::V4, false), (Rules::V5, true)] {
+        let mut schema = Schema::with_rules(rules);
+        schema.read("CREATE TABLE gifts (receipt BIGSERIAL, reference INT PRIMARY KEY)").unwrap();
+        let chain = &mut governed(schema.finish());
+        let (of, mut references) = (ids_of(chain, "gifts"), 0i64..);
+        let mut insert = |ids: &[i64]| {
+            let rows = ids.iter().zip(&mut references).map(|(&id, reference)| vec![id.into(), reference.into()]);
+            Statement::Insert { table: of.table, rows: rows.collect() }
+        };
+        assert_eq!(end(chain, 1, vec![reserve(of, 5), reserve(of, 4)]), Ending::Committed);
+        assert_eq!(end(chain, 1, vec![insert(&[9, 2, 6, 5]), insert(&[3])]), Ending::Committed);
+        commit(chain, 1, "DELETE FROM gifts WHERE receipt = 9");
+        for repeated in
+            [vec![insert(&[2])], vec![insert(&[9])], vec![insert(&[1, 1])], vec![insert(&[7]), insert(&[7])]]
+        {
+            assert_eq!(is_refused(end(chain, 1, repeated)), is_checked);
+        }
+        assert_eq!(end(chain, 1, vec![insert(&[8, 1, 7, 4])]), Ending::Committed);
+        commit(chain, 2, "INSERT INTO gifts (reference) VALUES (-1)");
+        let mut client = Client::new(chain, 1, 0);
+        for reference in 100..103 {
+            client.run(chain, "BEGIN");
+            client.run(chain, &format!("INSERT INTO gifts (reference) VALUES ({reference}) RETURNING receipt"));
+            let body = client.close(chain);
+            assert_eq!(end(chain, 1, body), Ending::Committed);
+        }
+        expect(
+            chain,
+            "SELECT DISTINCT receipt FROM gifts ORDER BY 1",
+            "1; 2; 3; 4; 5; 6; 7; 8; 9; 10; 11; 12; 13".replace("9; ", if is_checked { "" } else { "9; " }).as_str(),
+        );
+    }
+}
