@@ -16,9 +16,15 @@ const LATENESS_MAX: Duration = Duration::from_secs(1);
 impl<D: Platform> LightClientOn<D> {
     /// The transaction of one write with `ON CONFLICT` or `RETURNING`. This reads whatever the write depends on.
     pub async fn resolve(&self, plan: &WritePlan) -> Result<TransactionBody, Unsent> {
+        self.resolve_at(plan, None).await
+    }
+
+    /// Without a `height`, it reads the present.
+    async fn resolve_at(&self, plan: &WritePlan, height: Option<Height>) -> Result<TransactionBody, Unsent> {
         let mut builder = TransactionBuilder::default();
         builder.skip_checks();
-        if let Some(mut reading) = builder.run(plan.for_effect(), &self.catalogue())? {
+        if let Some(reading) = builder.run(plan.for_effect(), &self.catalogue())? {
+            let mut reading = height.into_iter().fold(reading, PagedQuery::pinned_at);
             self.complete(&mut reading).await?;
             builder.finish(reading);
         }
@@ -27,12 +33,21 @@ impl<D: Platform> LightClientOn<D> {
 
     /// Starts on the rows that `write` returns, given the transaction in which it was the only write to its table.
     pub async fn returned(&self, write: Command, id: TransactionId) -> Result<PagedQuery, Unsent> {
-        let plan = match write {
+        let mut plan = match write {
             Command::PlannedWrite(plan) if !plan.headings.is_empty() => plan,
             _ => return Err(Invalid::NotReturning.into()),
         };
         match self.outcome(id).await {
             Outcome::Included { receipt, .. } if receipt.ending == Ending::Committed => {
+                // Nothing that the write's query read had changed by the block before, so that gives its rows in their order.
+                if plan.lacks_order() {
+                    match self.resolve_at(&plan, Some(Height(receipt.version.height().0 - 1))).await {
+                        Ok(body) => plan.follow(&self.catalogue(), body.computed_insert),
+                        // The query cannot be repeated, as after an erasure. The rows themselves can still be read.
+                        Err(Unsent::Unanswered(Error::Answer(_)) | Unsent::Invalid(_)) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
                 Ok(PagedQuery::returned_later(plan, receipt.version, &self.catalogue()).map_err(Invalid::from)?)
             }
             Outcome::Unknown(error) => Err(error.into()),

@@ -33,6 +33,12 @@ impl WritePlan {
         self.meaning.check_at(before, &returned, catalogue)
     }
 
+    /// Whether only its [`Self::computed_insert`], which it lacks, can tell in which order its rows were inserted.
+    pub fn lacks_order(&self) -> bool {
+        let ids_tell = self.on_conflict.is_none() && self.table.columns.iter().any(|column| column.is_identity());
+        self.computed_insert.is_none() && self.read_of_inserted_rows().is_some() && !ids_tell
+    }
+
     pub fn returned_by_commit(&self, found: Vec<Vec<Datum>>) -> Result<Vec<Vec<Datum>>, ValueError> {
         if self.returns_joined_values() {
             return self.resolve_rows(found, 0, false).map(|resolved| resolved.returned);

@@ -202,3 +202,18 @@ fn one_transaction_inserts_5000_of_openhands_payments() {
     let outcome = site.run(&Site::sql_args(&["-f", "many.sql"])).lines().remove(0);
     assert_eq!(outcome["status"], "committed", "{outcome}");
 }
+
+#[tokio::test]
+async fn another_client_gets_the_returned_rows_of_a_computed_insert_in_their_order() {
+    let site = Site::openhand(1);
+    site.sql("INSERT INTO funds (id, charity) VALUES (101, 1), (102, 1), (103, 1)").expect("committed");
+    let sql =
+        "INSERT INTO funds (id, charity) SELECT id + 100, 1 FROM funds WHERE id > 100 ORDER BY id % 3 RETURNING id";
+    let id = site.sql(sql).lines().remove(0)["id"].take();
+    site.sql("DELETE FROM funds WHERE id = 102").expect("committed");
+    let light_client = site.light_client();
+    let id = troth_model::TransactionId::parse(light_client.network(), id.as_str().unwrap()).unwrap();
+    let mut reading = light_client.returned(light_client.parse(sql, &[]).await.unwrap(), id).await.unwrap();
+    let rows = light_client.complete(&mut reading).await.unwrap();
+    assert_eq!(rows.concat(), [202, 203, 201].map(troth_model::Datum::Integer));
+}
