@@ -87,6 +87,8 @@ pub struct PagedQuery {
     planned: Option<(Height, Vec<TableId>)>,
     /// See [`Self::pinned_at`].
     pin: Option<Height>,
+    /// See [`Self::meant_as_under`].
+    pinned_catalogue: Option<Arc<Catalogue>>,
     /// The name of the history that its heights are of, once a reply or [`Self::in_history`] has fixed that.
     history: Option<Hash>,
     /// The lowest header that has proven a page. An erasure above it may not show in the rows.
@@ -214,6 +216,7 @@ impl PagedQuery {
             earlier_writes: None,
             planned: None,
             pin: None,
+            pinned_catalogue: None,
             history: None,
             lowest_header: Height(u64::MAX),
             write: None,
@@ -336,6 +339,9 @@ impl PagedQuery {
                 self.has_tried_caches = false;
                 self.page.failures.append(&mut reply.warrant.failures);
                 return Ok(());
+            }
+            if let Some(earlier) = self.pinned_catalogue.as_ref().filter(|it| it.hash() != reply.catalogue.hash()) {
+                self.check_meaning(earlier, &reply.catalogue)?;
             }
         }
         let timing = self.time.end_page(&reply, during);

@@ -9,6 +9,7 @@ mod chars;
 mod claim;
 mod computed_write;
 pub mod constants;
+mod division;
 mod erasure;
 mod function;
 mod generated;
@@ -176,6 +177,8 @@ pub struct Binder<'a> {
     is_write: bool,
     /// Whether the text is a view's, or that of a schema file under released rules. Nobody can rewrite those.
     is_frozen: bool,
+    /// Whether validators will keep what it binds, so that a column's marks may not be taken for NULL while it has none.
+    needs_marks: bool,
     /// Collects [`crate::Plan::labels_as_text`].
     labels_as_text: Option<&'a RefCell<Vec<Type>>>,
     /// Absent for the expressions of a schema.
@@ -227,6 +230,7 @@ impl<'a> Binder<'a> {
             knows_time: false,
             is_write: false,
             is_frozen: false,
+            needs_marks: false,
             labels_as_text: None,
             meaning: None,
             unbound: None,
@@ -244,9 +248,9 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// One for the expressions of a schema.
+    /// One for the expressions of a schema. They keep the dialect in which views are declared.
     pub fn under(rules: &'static Rules, alphabet: Alphabet) -> Binder<'a> {
-        Binder { rules, alphabet, ..Binder::new(&[]) }
+        Binder { rules, alphabet, dialect: Dialect::V5, ..Binder::new(&[]) }
     }
 
     /// For a schema that a session in `zone` declares.
@@ -259,6 +263,12 @@ impl<'a> Binder<'a> {
     #[must_use]
     pub fn needing_named_zones(self) -> Binder<'a> {
         Binder { calendar: Calendar::MustBeNamed, ..self }
+    }
+
+    /// For a constraint, a partial index or a materialized view. Nothing binds those again once a column has gained its marks.
+    #[must_use]
+    pub fn needing_marks(self, needs_marks: bool) -> Binder<'a> {
+        Binder { needs_marks, ..self }
     }
 
     /// For a schema file that must give the catalogue that earlier releases made of it.
@@ -279,6 +289,7 @@ impl<'a> Binder<'a> {
             rules: self.rules,
             is_write: self.is_write,
             is_frozen: self.is_frozen,
+            needs_marks: self.needs_marks,
             labels_as_text: self.labels_as_text,
             meaning: self.meaning,
             unbound: self.unbound,

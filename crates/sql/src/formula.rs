@@ -144,7 +144,7 @@ impl Formula {
     /// Gives a query's WHERE or ON the meaning that it has in a scan, so that moving it there changes nothing.
     ///
     /// A proof hides most rows, and a hidden row cannot raise an error. So in these conditions an integer is not held
-    /// to the range of its type, and dividing by zero gives NULL.
+    /// to the range of its type, and dividing by zero gives NULL. From dialect 6 on, the binder brings that error back.
     pub(crate) fn ignore_errors_of_rows(&mut self) {
         use Operator::{Divide, Remainder};
         self.parts_mut().iter_mut().for_each(Formula::ignore_errors_of_rows);
@@ -156,6 +156,17 @@ impl Formula {
             }
             _ => {}
         }
+    }
+
+    /// Whether it is a condition of a query that fails if it divides by zero.
+    pub(crate) fn fails_on_zero(&self) -> bool {
+        self.has(&|part| match part {
+            Formula::Arithmetic(Operator::Divide | Operator::Remainder, sides)
+            | Formula::Numeric(Operator::Divide | Operator::Remainder, sides) => {
+                matches!(sides[1].callee(), Some(Callee::OnClient))
+            }
+            _ => false,
+        })
     }
 
     /// Adds the conditions that this one joins by AND.

@@ -80,7 +80,7 @@ pub use writes::Writes;
 ///
 /// Its proofs fit only the scans that were asked then. So if a query that the last release accepted is to give other scans,
 /// raise this, and keep the old choice for answers that record a lower number. Versions 1 to 5 are released and frozen.
-pub const PLANNER_VERSION: u32 = 5;
+pub const PLANNER_VERSION: u32 = 6;
 
 /// The longest statement or schema file.
 pub const TEXT_BYTES_MAX: usize = 1 << 20;
@@ -139,8 +139,10 @@ pub enum Dialect {
     /// Takes `AS OF` a time whose fraction is zero for that millisecond, and refuses to round a time past the calendar.
     V4,
     /// Takes the case and the classes of letters from Unicode, and not only from ASCII.
-    #[default]
     V5,
+    /// Fails a query whose `WHERE` or `ON` divides by zero, where earlier dialects take that for NULL.
+    #[default]
+    V6,
 }
 
 impl Dialect {
@@ -151,7 +153,8 @@ impl Dialect {
             2 => Self::V2,
             3 => Self::V3,
             4 => Self::V4,
-            _ => Self::V5,
+            5 => Self::V5,
+            _ => Self::V6,
         }
     }
 

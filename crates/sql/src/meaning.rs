@@ -4,9 +4,11 @@
 //! The binder notes each name as it resolves it, so no rewrite of the plan can lose one. All later work is held to that record:
 //! - A read at an earlier height goes by today's names, so [`Meaning::check_at`] refuses a name that has passed on since then.
 //! - Whatever goes on by its first plan, such as a subscription, ends once [`Meaning::check_under`] fails.
+//! - A later query of a transaction is held to the catalogue of its first, by [`earlier`].
 //! - Validators hold a transaction to it, by what [`at_commit`] adds.
 
 mod at_commit;
+mod earlier;
 
 use troth_model::{Catalogue, ColumnId, Condition, Dependency, Hash, Height, Role, TableId};
 

@@ -189,6 +189,11 @@ impl Schema {
         if self.is_proposal || self.rules.binds_schema_in_dialect_4 { binder } else { binder.frozen() }
     }
 
+    /// One for what validators keep and evaluate.
+    fn binder_for_validators<'a>(&self, rules: &'static Rules) -> Binder<'a> {
+        self.binder(rules).needing_marks(self.is_proposal || self.rules.refuses_absent_marks)
+    }
+
     fn index_condition(&self, index: &CreateIndex, table: &Table) -> Checked<Option<Condition>> {
         let Some(written) = &index.condition else { return Ok(None) };
         let unsupported = |problem: &str, hint| Err(written.span.mistake(problem, hint).of(ErrorKind::Unsupported));
@@ -200,7 +205,7 @@ impl Schema {
                 "use FOR EACH (columns) CHECK (count(*) FILTER (WHERE ...) <= 1)",
             );
         }
-        let mut binder = self.binder(Rules::NEWEST);
+        let mut binder = self.binder_for_validators(Rules::NEWEST);
         binder.see(&table.name, table);
         let condition = binder.filter(Some(written))?;
         if !Index::may_have(&condition) {

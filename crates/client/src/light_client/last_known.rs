@@ -266,7 +266,8 @@ impl<D: Platform> LightClientOn<D> {
 /// The header that began the newest epoch, unless that is the first, and the query that shows whether a state descends from it.
 fn epoch_start(trust: &TrustAnchor) -> (Option<CertifiedHeader>, Query) {
     let start = trust.proofs().last().map(|proof| trust.certify(proof.header.clone(), &proof.certificate));
-    let start = start.map(|start| start.expect("a proof that was followed has a certificate"));
+    // An `expect` would add the debug form of every rejection to what a browser downloads.
+    let start = start.map(|start| start.unwrap_or_else(|_| panic!("a proof that was followed has a certificate")));
     let query = Header::query(start.as_ref().map_or(Height(0), |start| start.header().height));
     (start, query)
 }

@@ -27,6 +27,27 @@ impl PagedQuery {
         Self { planned: earlier.planned_at.map(|height| (height, tables)), history: earlier.history, ..self }
     }
 
+    /// For a later query of a transaction. It fails if it would mean something else under the [`Self::catalogue`] of the first.
+    #[must_use]
+    pub fn meant_as_under(self, first: Option<Arc<Catalogue>>) -> Self {
+        Self { pinned_catalogue: first.filter(|_| !self.is_write()), ..self }
+    }
+
+    /// The catalogue under the header of its first page, once that has come.
+    pub fn catalogue(&self) -> Option<Arc<Catalogue>> {
+        self.shared.catalogue.clone()
+    }
+
+    /// It stays a function so that crates/wasm/deferred.txt can name it.
+    #[inline(never)]
+    pub(super) fn check_meaning(&self, earlier: &Catalogue, newest: &Catalogue) -> Result<(), AnswerError> {
+        self.shared
+            .answer
+            .whole_plan()
+            .check_same_under(earlier, newest)
+            .map_err(|error| AnswerError::Sql(error.into()))
+    }
+
     /// For a statement whose height or values come from the history with this `name`. It fails in any other.
     #[must_use]
     pub fn in_history(self, name: Hash) -> Self {

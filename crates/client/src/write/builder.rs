@@ -28,6 +28,8 @@ pub struct TransactionBuilder {
     now: Option<Timestamp>,
     /// The height of that state.
     height: Option<Height>,
+    /// The catalogue of that state.
+    catalogue: Option<Arc<Catalogue>>,
     skips_checks: bool,
     effects: Effects,
     writer: Option<Writer>,
@@ -115,7 +117,8 @@ impl TransactionBuilder {
                     Command::Select(plan) => PagedQuery::new(plan),
                     _ => PagedQuery::explaining(plan.clone(), catalogue),
                 };
-                Some(reading.in_transaction(self.height, &self.intent.statements, catalogue)?.as_old_as(self.date))
+                let reading = reading.in_transaction(self.height, &self.intent.statements, catalogue)?;
+                Some(reading.as_old_as(self.date).meant_as_under(self.catalogue.clone()))
             }
             Command::Savepoint(action, name) => self.savepoint(action, name, catalogue)?,
             Command::Batches(_) => return Err(Invalid::Batches),
@@ -243,13 +246,13 @@ impl TransactionBuilder {
         self.is_spoiled |= write.is_none();
         let (statements, earlier_ranges) = write.unwrap_or_default();
         if reading.is_write() {
-            self.fix_height(reading.warrant().map(|warrant| warrant.as_of), reading.date());
+            self.fix_height(reading.warrant().map(|warrant| warrant.as_of), &reading);
             let effects = reading.take_effects();
             self.is_spoiled |= effects.is_none();
             self.effects = effects.unwrap_or_else(|| mem::take(&mut self.effects));
         }
         if let Some(Reads { height, ranges }) = reading.reads().filter(|_| counts_as_read) {
-            self.fix_height(Some(height), reading.date());
+            self.fix_height(Some(height), &reading);
             self.reports_reads |= !is_guarded;
             for range in schema_ranges.iter().filter(|_| is_guarded) {
                 self.intent.statements.push(Statement::Guard(Guard::of_no_new_row(range, height)));
@@ -264,8 +267,9 @@ impl TransactionBuilder {
         reading.finish()
     }
 
-    fn fix_height(&mut self, height: Option<Height>, date: Option<Timestamp>) {
-        (self.height, self.date) = (self.height.or(height), self.date.or(date));
+    fn fix_height(&mut self, height: Option<Height>, reading: &PagedQuery) {
+        (self.height, self.date) = (self.height.or(height), self.date.or(reading.date()));
+        self.catalogue = self.catalogue.take().or_else(|| reading.catalogue());
         self.is_spoiled |= self.height != height;
     }
 

@@ -46,6 +46,10 @@ impl<'a> Binder<'a> {
         let (table, column, called) = self.stored_column(qualifier.as_ref(), name)?.ok_or_else(misused)?;
         let is_date = function == "erased_at";
         let Some(erasable) = table.erasable(column) else {
+            if self.needs_marks {
+                let problem = format!("{function}() would stay NULL here, even once `{}` can be erased", name.text);
+                return Err(argument.span.unsupported(&problem, "call it only in queries, writes and ordinary views"));
+            }
             self.note_unmarked(table, column);
             return Ok((Formula::NULL, Kind::of(&if is_date { Type::NOW } else { Type::Integer })));
         };

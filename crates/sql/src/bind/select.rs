@@ -90,7 +90,8 @@ impl<'a> Binder<'a> {
         let mut formula = self.optional(condition)?;
         self.aggregates = aggregates;
         formula.ignore_errors_of_rows();
-        Ok(formula)
+        let divides = self.dialect >= crate::Dialect::V6 && formula.has(&|part| matches!(part, Formula::NullIfZero(_)));
+        Ok(if divides { super::division::failing_on_zero(formula) } else { formula })
     }
 
     fn count(&mut self, expr: Option<&Expr>) -> Checked<Option<u64>> {

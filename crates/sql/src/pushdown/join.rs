@@ -58,8 +58,22 @@ pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>, dialect: Dial
             .retain(|part| !take_spelt_out(source, part, wants_groups, dialect));
         source.join.on = Formula::And(on);
     }
+    // An ON or a subquery's WHERE may be what rules out a divisor of zero.
+    if dialect >= Dialect::V6 && filters.iter().any(Formula::fails_on_zero) {
+        divide_last(&mut filters);
+    }
     plan.filter = Formula::And(filters);
     Ok(())
+}
+
+/// It stays a function so that crates/wasm/deferred.txt can name it.
+#[inline(never)]
+fn divide_last(filters: &mut Vec<Formula>) {
+    let mut dividing = Vec::new();
+    for part in mem::take(filters) {
+        if part.fails_on_zero() { &mut dividing } else { &mut *filters }.push(part);
+    }
+    filters.append(&mut dividing);
 }
 
 fn take_spelt_out(source: &mut Source, part: &Formula, wants_groups: bool, dialect: Dialect) -> bool {

@@ -7,6 +7,7 @@ use troth_model::{
 
 use super::change::check_references;
 use super::proposal::Draft;
+use super::views::plan_of_view;
 use super::{refuse_system_name, table, taken};
 use crate::bind::{self, find_column, find_stored_table};
 use crate::error::{Checked, ErrorKind, Span};
@@ -95,7 +96,16 @@ impl Draft<'_> {
             let problem = format!("the constraint {} computes with `{}` in its old type", rule.name, name.text);
             return Err(name.span.unsupported(&problem, "drop it before this statement, and add it again after"));
         }
-        self.make(Alteration::Widen { table: id, column, kind })
+        let before = self.catalogue.clone();
+        let is_integer = kind.is_integer();
+        self.make(Alteration::Widen { table: id, column, kind })?;
+        // A view's binding holds no types, and a sum of BIGINTs is divided otherwise than one of INTs.
+        let plan = |view: &str, catalogue| Some(plan_of_view(view, catalogue, &before)?.without_types(&before));
+        let mut views = before.annotations().listed_views().filter(|_| is_integer);
+        views.find(|view| plan(&view.name, &before) != plan(&view.name, &self.catalogue)).map_or(Ok(()), |view| {
+            let problem = format!("the view {} computes with `{}` in its old type", view.name, name.text);
+            Err(name.span.unsupported(&problem, "drop it before this statement, and add it again after"))
+        })
     }
 
     fn set_default(&mut self, table: &Name, name: &Name, written: Option<&Expr>) -> Checked<()> {

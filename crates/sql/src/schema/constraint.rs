@@ -145,7 +145,7 @@ impl Schema {
 
     /// A schema file for earlier rules must give the catalogue that it always has, so its CHECKs go by UTC unasked.
     fn binder_of_check<'a>(&self, rules: &'static Rules) -> Binder<'a> {
-        let binder = self.binder(rules);
+        let binder = self.binder_for_validators(rules);
         if self.is_proposal || self.rules.checks_name_their_zone { binder.needing_named_zones() } else { binder }
     }
 

@@ -38,7 +38,7 @@ impl Schema {
             return Err(taken("table, view or index", name));
         }
         let query = &text[span.start..span.end];
-        let (columns, plan) = bind::declared_view(self.binder(self.rules), query, catalogue)
+        let (columns, plan) = bind::declared_view(self.binder_for_validators(self.rules), query, catalogue)
             .map_err(|mistake| mistake.shifted(span.start))?;
         let (table, totals, condition) = kept_for(&plan, catalogue)
             .map_err(|(problem, hint)| span.mistake(problem, hint).of(ErrorKind::Unsupported))?;

@@ -46,7 +46,7 @@ fn conditions_treat_null_as_sql_does() {
         ("note LIKE '%!%%' ESCAPE '!' OR note LIKE 'na_ve'", "1; 6"),
         ("size > 'small'", "2; 5"),
         ("size NOT LIKE 's%'", "2; 5"),
-        ("amount / (pot - 1) < 100", "3; 6; 7"),
+        ("amount / nullif(pot - 1, 0) < 100", "3; 6; 7"),
         ("amount < 99999999999999999999 AND amount NOT IN (-99999999999999999999, 100)", "2; 3; 5; 6"),
         ("month(at) = '2026-02-01'", "2; 3; 7"),
         ("month(at) = '2026-02-02'", ""),

@@ -9,6 +9,7 @@ mod claims;
 mod closed_books;
 mod compound;
 mod costs;
+mod division;
 mod generated;
 mod history;
 mod hostile_keys;

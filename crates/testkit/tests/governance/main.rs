@@ -8,6 +8,7 @@ mod erasure;
 mod job_recovery;
 mod jobs;
 mod junk;
+mod kept_meaning;
 mod known_issues;
 mod labels;
 mod materialized_views;

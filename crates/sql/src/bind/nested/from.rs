@@ -264,8 +264,13 @@ impl<'a> Binder<'a> {
         let outer_view = self.nesting().view.replace(view);
         let was_frozen = mem::replace(&mut self.is_frozen, true);
         let outer_alphabet = mem::replace(&mut self.alphabet, dialect.alphabet());
+        // Validators keep a materialized view's totals, and take a division by zero in its WHERE for NULL.
+        let outer_dialect = self.dialect;
+        if catalogue.materialized_view_named(&view.name).is_some() {
+            self.dialect = outer_dialect.min(Dialect::V5);
+        }
         let mut bound = self.uncorrelated(&mut |this| this.query(&select))?;
-        self.alphabet = outer_alphabet;
+        (self.alphabet, self.dialect) = (outer_alphabet, outer_dialect);
         self.is_frozen = was_frozen;
         let nesting = self.nesting();
         let own_mentions = mem::replace(&mut nesting.mentions, mentions);
