@@ -201,7 +201,7 @@ impl Import<'_> {
 
     /// Fails if more rows that equal some lines have been written since the import `began` than the file has.
     pub async fn check_not_doubled(&self, source: &Source, began: Option<Height>) -> Result<()> {
-        let (snapshot, mut doubled) = (Snapshot::newest(self.light_client, self.table).await?, Vec::new());
+        let (snapshot, mut doubled) = (self.newest_snapshot().await?, Vec::new());
         let visit = |rows: usize, lines: Vec<Line>| {
             doubled.extend(lines.first().filter(|_| rows > lines.len()).map(|line| line.number));
         };
@@ -219,7 +219,7 @@ impl Import<'_> {
         // The record does not say which lines were bad. If any was, the exit code is 1 whatever the table holds.
         let last_line = progress.ended_at().filter(|_| progress.bad == 0 && !source.is_statement());
         let Some(last_line) = last_line else { return Ok(None) };
-        let snapshot = Snapshot::newest(self.light_client, self.table).await;
+        let snapshot = self.newest_snapshot().await;
         let snapshot = snapshot.context("cannot confirm what an earlier run imported")?;
         if let Some(key) = repeats::lookup_key(self.table, &source.filled_places) {
             let is_compared = self.is_compared(source, progress)?;

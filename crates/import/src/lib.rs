@@ -43,14 +43,13 @@ use reader::Mapping;
 use recognise::Recognised;
 use record::Record;
 use sender::Sender;
-use snapshot::Snapshot;
 use source::{Input, Source};
 use std::{
     path::{Path, PathBuf},
     process::ExitCode,
 };
 use troth_client::{LightClient, Limits};
-use troth_model::{SecretKey, Table, TableId};
+use troth_model::{Hash, History, SecretKey, Table, TableId};
 use troth_terminal::{connect, files, show};
 use window::Window;
 
@@ -103,6 +102,8 @@ pub struct Args {
 struct Import<'a> {
     args: &'a Args,
     light_client: &'a LightClient,
+    /// The name of the history whose schema it has read. All its reads and writes are held to that.
+    history: Hash,
     id: TableId,
     table: &'a Table,
     home: &'a Path,
@@ -119,7 +120,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })?;
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.block_on(snapshot::present_height(&light_client)).context("cannot look up the present schema")?;
-    let catalogue = light_client.catalogue();
+    let (catalogue, history) = (light_client.catalogue(), light_client.history().name);
     let (id, table) = reader::table(&catalogue, &args.table)?;
     let mapping = Mapping::read(args.mapping.as_deref(), &args.options, table)?;
 
@@ -127,7 +128,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("the template is sound");
     let bar = ProgressBar::new(0).with_style(style).with_message("checking").with_finish(ProgressFinish::AndClear);
-    let import = Import { args: &args, light_client: &light_client, id, table, home: &home, bar };
+    let import = Import { args: &args, light_client: &light_client, history, id, table, home: &home, bar };
     let ended = match key {
         Some(key) => runtime.block_on(import.run(&input, mapping, key)),
         None => runtime.block_on(import.dry_run(&input, &mapping)),
@@ -158,7 +159,7 @@ impl Import<'_> {
         let network = light_client.network();
         let sender = Sender {
             light_client,
-            network,
+            history: History { network, name: self.history },
             key,
             table: self.id,
             altered_at: self.table.altered_at(),
@@ -222,7 +223,7 @@ impl Import<'_> {
         let mut progress = Progress::default();
         self.check_lines(&source, &progress)?;
         self.args.answers.check_file(&source)?;
-        let snapshot = Snapshot::newest(self.light_client, self.table).await?;
+        let snapshot = self.newest_snapshot().await?;
         let compared = match self.is_compared(&source, &progress)? {
             true => Some(self.compare(&source, snapshot, None, false).await?),
             false => None,

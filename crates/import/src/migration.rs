@@ -51,7 +51,7 @@ impl ProgressV1 {
 
 pub async fn settle(batches: &[BatchV1], progress: &mut Progress, sender: &Sender<'_>) -> Result<()> {
     let signed = Vec::from_iter(batches.iter().filter_map(|batch| Some((&batch.lines, batch.signed.as_ref()?))));
-    let round = signed.iter().map(|(_, bytes)| SignedTransaction::decode(sender.network, bytes));
+    let round = signed.iter().map(|(_, bytes)| SignedTransaction::decode(sender.history, bytes));
     let round = round.collect::<Result<Vec<_>, _>>()?;
     let (fates, _) = sender.send(&round, false).await?;
     for ((lines, _), fate) in signed.into_iter().zip(fates) {

@@ -138,7 +138,7 @@ impl Import<'_> {
                 else {
                     return Ok(sent);
                 };
-                let snapshot = Snapshot::newest(self.light_client, self.table).await?;
+                let snapshot = self.newest_snapshot().await?;
                 // With no guard, another home may have stored the same lines meanwhile. The later of the two sees that here.
                 if sender.guard.borrow().is_none() {
                     let checked = self.compare(source, snapshot, began, false).await;
@@ -206,13 +206,17 @@ impl Import<'_> {
         Ok(plan.hash(&source.filled_places)? == progress.plan_hash)
     }
 
+    pub async fn newest_snapshot(&self) -> Result<Snapshot<'_>> {
+        Ok(self.snapshot_at(snapshot::present_height(self.light_client).await?))
+    }
+
     fn snapshot_at(&self, height: Height) -> Snapshot<'_> {
-        Snapshot { light_client: self.light_client, table: self.table, height }
+        Snapshot { light_client: self.light_client, table: self.table, height, history: self.history }
     }
 
     /// Whether the table has gained rows from elsewhere since the record's plan, which may be its rejected lines, mended.
     async fn may_be_mended(&self, source: &Source, progress: &Progress) -> Result<bool> {
-        let (snapshot, mut has_others) = (Snapshot::newest(self.light_client, self.table).await?, false);
+        let (snapshot, mut has_others) = (self.newest_snapshot().await?, false);
         let owners = Vec::from_iter(reader::owners(self.table).map(reader::place));
         let visit = |rows, lines: Vec<Line>| has_others |= rows as u64 > progress.imported.min(lines.len() as u64);
         self.count_equal_rows(source, snapshot, &owners, Some(progress.planned_at), visit).await?;
@@ -224,7 +228,7 @@ impl Import<'_> {
         let Some((key, after)) = repeats::lookup_key(self.table, &source.filled_places).zip(after) else {
             return Ok(false);
         };
-        let snapshot = Snapshot::newest(self.light_client, self.table).await?;
+        let snapshot = self.newest_snapshot().await?;
         let keys = lines.items().filter_map_ok(|line| Some(values_in(key, &line.row.ok()?)));
         for chunk in
             &keys.filter_ok(|key| !key.contains(&troth_model::Value::Null)).chunks(snapshot::keys_per_query(key))

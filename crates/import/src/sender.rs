@@ -23,7 +23,7 @@ use std::{
 };
 use troth_client::{Error, LightClient, Outcome, TransactionBody};
 use troth_model::{
-    ColumnId, Comparison, Condition, Ending, Hash, Height, Range, Reads, Reason, SecretKey, SignedTransaction,
+    ColumnId, Comparison, Condition, Ending, Height, History, Range, Reads, Reason, SecretKey, SignedTransaction,
     Statement, TableId, Version,
 };
 use troth_terminal::show;
@@ -37,7 +37,8 @@ const HOPELESS_LINES: u64 = 50;
 
 pub struct Sender<'a> {
     pub light_client: &'a LightClient,
-    pub network: Hash,
+    /// The one that the table was read in. Nothing is signed for another.
+    pub history: History,
     pub key: SecretKey,
     pub table: TableId,
     /// When the table was last altered, by the catalogue that the file is read by.
@@ -138,7 +139,7 @@ impl Sender<'_> {
         let mut round = Vec::new();
         for Batch { groups, signed, .. } in batches {
             let transaction = match signed {
-                Some(bytes) => SignedTransaction::decode(self.network, bytes)?,
+                Some(bytes) => SignedTransaction::decode(self.history, bytes)?,
                 None => {
                     let rows = groups.iter().flat_map(|group| group.rows.iter().cloned()).collect();
                     self.sign_guarded(vec![Statement::Insert { table: self.table, rows }], None).await?
@@ -163,19 +164,10 @@ impl Sender<'_> {
             let range = Range { table: self.table, condition: Condition::And(vec![rows, is_later]), last: None };
             Reads { height: Height(version.height().0.saturating_sub(1)), ranges: vec![range] }
         });
-        Ok(self
-            .light_client
-            .sign(
-                &self.key,
-                TransactionBody {
-                    stamped_at: None,
-                    computed_insert: None,
-                    meaning: troth_sql::Meaning::of_plan_at(self.altered_at),
-                    reads,
-                    statements,
-                },
-            )
-            .await?)
+        let mut meaning = troth_sql::Meaning::of_plan_at(self.altered_at);
+        meaning.history = Some(self.history.name);
+        let body = TransactionBody { stamped_at: None, computed_insert: None, meaning, reads, statements };
+        Ok(self.light_client.sign(&self.key, body).await?)
     }
 
     /// Also returns the last rejection for being over the quota, beyond the key's scope or for an altered table, which is no fault of any line's.

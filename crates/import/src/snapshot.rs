@@ -6,8 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use std::{collections::HashMap, io};
 use troth_client::{LightClient, PagedQuery, Selected};
-use troth_model::{ColumnId, Comparison, Condition, Datum, Figure, Height, Measure, Scan, Table, Type, Value, Version};
-use troth_sql::{Command, Plan};
+use troth_model::{
+    ColumnId, Comparison, Condition, Datum, Figure, Hash, Height, Measure, Scan, Table, Type, Value, Version,
+};
+use troth_sql::Command;
 
 pub const QUERIES_AT_ONCE: usize = 8;
 const CANNOT_LOOK_UP: &str = "cannot look up what the table holds";
@@ -17,6 +19,8 @@ pub struct Snapshot<'a> {
     pub light_client: &'a LightClient,
     pub table: &'a Table,
     pub height: Height,
+    /// The name of the history that the import began in. A read fails in any other, where this height has other rows.
+    pub history: Hash,
 }
 
 /// A row, with the versions at which it was written and, if it has been, replaced or deleted.
@@ -27,11 +31,7 @@ pub struct RowVersion {
     pub row: Vec<Value>,
 }
 
-impl<'a> Snapshot<'a> {
-    pub async fn newest(light_client: &'a LightClient, table: &'a Table) -> Result<Self> {
-        Ok(Self { light_client, table, height: present_height(light_client).await? })
-    }
-
+impl Snapshot<'_> {
     pub async fn is_empty(&self) -> Result<bool> {
         Ok(self.select("*", Condition::TRUE, "LIMIT 1").await?.is_empty())
     }
@@ -65,12 +65,8 @@ impl<'a> Snapshot<'a> {
 
     /// The answer to `SELECT list FROM table WHERE condition clauses`.
     pub async fn select(&self, list: &str, condition: Condition, clauses: &str) -> Result<Vec<Vec<Datum>>> {
-        Ok(self
-            .light_client
-            .select(self.plan(list, &self.moment(), condition, clauses)?)
-            .await
-            .context(CANNOT_LOOK_UP)?
-            .rows)
+        let mut query = self.query(list, &self.moment(), condition, clauses)?;
+        self.light_client.complete(&mut query).await.context(CANNOT_LOOK_UP)
     }
 
     /// Visits all the versions that had been written by then and meet the condition. It holds one page at a time.
@@ -84,7 +80,7 @@ impl<'a> Snapshot<'a> {
             Datum::Integer(version) if version <= end_of(self.height) => Some(version),
             _ => None,
         };
-        let mut query = PagedQuery::new(self.plan(&format!("{since}, {until}, *"), "ALL", condition, "")?);
+        let mut query = self.query(&format!("{since}, {until}, *"), "ALL", condition, "")?;
         while !query.is_complete() {
             for row in self.light_client.next_page(&mut query).await.context(CANNOT_LOOK_UP)?.rows {
                 if let Some(since) = by_then(&row[0]) {
@@ -125,14 +121,14 @@ impl<'a> Snapshot<'a> {
         format!("AS OF HEIGHT {}", self.height.0)
     }
 
-    fn plan(&self, list: &str, moment: &str, condition: Condition, clauses: &str) -> Result<Plan> {
+    fn query(&self, list: &str, moment: &str, condition: Condition, clauses: &str) -> Result<PagedQuery> {
         let table = quoted(&self.table.name);
         let sql = format!("SELECT {list} FROM {table} FOR SYSTEM_TIME {moment} {clauses}");
         let Command::Select(mut plan) = troth_sql::parse(&sql, &[], &self.light_client.catalogue())? else {
             bail!("{sql} is not a query");
         };
         plan.sources[0].scan.condition = condition;
-        Ok(plan)
+        Ok(PagedQuery::new(plan).in_history(self.history))
     }
 }
 

@@ -166,7 +166,11 @@ impl Source {
         let (filled_places, constant_places) = (rows.filled_places(), rows.constant_places());
         let mut filled = filled_places.iter().map(|&place| &table.declared()[place]);
         if let Some(column) = filled.find(|column| column.is_identity()) {
-            bail!("validators generate the column {}, so leave it out, as with --skip-column", column.name);
+            bail!(
+                "validators generate the column {}, so leave it out, as with --skip-column. Each line then gets a new id, so \
+                 first take out the lines that the table already holds",
+                column.name
+            );
         }
 
         let cannot_copy = || format!("cannot keep a copy of the rows in {}", dir.display());

@@ -42,16 +42,21 @@ pub fn run(args: Args) -> Result<()> {
     let columns = Vec::from_iter(answer.columns().iter().map(|column| column.name.clone()));
     let mut sheet = Sheet::new(args.format, &columns);
     while let Some(query) = answer.next_query() {
-        answer.accept(data.answer(query)?)?;
+        let results = data.answer(query)?;
+        answer.follow_labels(&data.catalogue)?;
+        answer.check_names(results.as_of, &data.catalogue)?;
+        answer.accept(results)?;
         answer.take_rows().iter().try_for_each(|row| sheet.push(row))?;
     }
     answer.take_rows().iter().try_for_each(|row| sheet.push(row))?;
 
     let (height, time, hash) = (data.header.height, Datum::Time(data.header.time.int() / 1000), data.header.hash());
+    let erasures = answer.erasures();
     if args.format == Format::Json {
         let (hash, proven, columns) = (json!(hash), data.is_proven, json!(columns));
         let whole = data.failure.is_none() && !data.has_unread_blocks;
         let fields = format!(r#""height":{height},"header":{hash},"proven":{proven},"whole_log":{whole}"#);
+        let fields = if erasures > 0 { format!(r#"{fields},"erasures":{erasures}"#) } else { fields };
         write!(io::stdout(), r#"{{"status":"read",{fields},"columns":{columns},"rows":["#)?;
         sheet.print(Style::default())?;
         writeln!(io::stdout(), "]}}")?;
@@ -60,6 +65,12 @@ pub fn run(args: Args) -> Result<()> {
     }
     let proof = if data.is_proven { "A quorum vouches for it" } else { "NO CERTIFICATE proves it" };
     show::note(&format!("Read at height {height}, dated {time}, header {hash}. {proof}, and later writes may exist."));
+    if erasures > 0 {
+        let erased = show::count(erasures, "value");
+        show::note(&format!(
+            "The columns that decide this answer have had {erased} erased, so it may once have differed."
+        ));
+    }
     if data.may_be_stale {
         show::complain("warning", "this backup was taken while no new block came, so it may lack confirmed writes");
     }

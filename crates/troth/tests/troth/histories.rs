@@ -369,3 +369,26 @@ fn a_second_restart_gets_its_own_name_although_the_networks_time_is_ahead() {
     wait_for_blocks(&site, 8);
     assert_ne!(listing(&site)["history"], first, "{taken}");
 }
+
+/// Another client of its home is told to follow the restart, while the import waits for the end of its file.
+#[test]
+fn an_import_does_not_go_on_in_another_history() {
+    use std::{io::Write, process::Stdio};
+    let (mut site, from) = with_a_backup(1);
+    let options = ["--network", "net/network.json", "--home", "home", "--key", "net/keys/charity-1.key"];
+    let mut import = site.troth(&[&["import", "funds", "-"], &options[..]].concat());
+    let mut import = import.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // This is more than a pipe holds, so the import has read the schema by the time that it is written.
+    let lines = String::from_iter((1000..5000).map(|id| format!("{id},1,The fund with the number {id}\n")));
+    import.stdin.as_ref().unwrap().write_all(format!("id,charity,name\n{lines}").as_bytes()).unwrap();
+    let name = restart(&mut site, 1, from);
+    tell_all(&site);
+    pay(&site, 2);
+    drop(import.stdin.take());
+    let said = String::from_utf8(import.wait_with_output().unwrap().stderr).unwrap();
+    assert_eq!(
+        site.sql_with(&["--strict"], "SELECT count(*) FROM funds WHERE id >= 1000").expect("verified")["rows"],
+        json!([[0]])
+    );
+    assert_says_restarted(&said, from, &name);
+}

@@ -79,3 +79,40 @@ fn a_halted_chain_can_be_backed_up_after_its_validators_have_restarted() {
     let refusal = crate::relay::Exchange::get("/v1/anchor").pass_to(&mirrors::url(&site, 0)).unwrap();
     assert!(refusal.head.contains(" 503 "), "it serves an old state to a caller that has not asked for one");
 }
+
+#[test]
+fn a_disk_shows_no_other_tables_past_and_counts_erasures() {
+    let mut site = Site::new();
+    let gifts = "CREATE TABLE gifts (id INT PRIMARY KEY, donor TEXT); ALTER TABLE gifts ALTER donor SET ERASABLE";
+    site.write("schema.sql", gifts);
+    site.up(&["--servers", "1", "--schema", "schema.sql"]);
+    let height = site.sql("INSERT INTO gifts VALUES (1, 'Ana'), (2, 'Ben')").expect("committed")["height"].take();
+    site.sql("ERASE donor FROM gifts WHERE id = 1").expect("committed");
+    crate::governance::pass(&site, &format!("ALTER TABLE gifts RENAME TO older; {gifts}"));
+    assert_eq!(site.run(&["backup", "take", "backup", "--network", "net/network.json"]).code, 0);
+    let past = |table| format!("SELECT count(*) FROM {table} FOR SYSTEM_TIME AS OF HEIGHT {height} WHERE donor > 'A'");
+    site.run(&["disk", "read", "backup", "--network", "net/network.json", "-c", &past("gifts")])
+        .expect_complaint(&["another table or view was called `gifts`"]);
+    let found = read(&site, "backup", &past("older"));
+    assert_eq!((&found["rows"], &found["erasures"]), (&json!([[1]]), &json!(1)));
+}
+
+#[test]
+fn the_guides_queries_find_just_the_lost_inserts_updates_and_deletions() {
+    let mut site = Site::new();
+    site.write("schema.sql", "CREATE TABLE gifts (id BIGSERIAL PRIMARY KEY, amount INT)");
+    site.up(&["--servers", "1", "--schema", "schema.sql"]);
+    let height = site.sql("INSERT INTO gifts (amount) VALUES (10), (20), (30)").expect("committed")["height"].take();
+    for write in [
+        "INSERT INTO gifts (amount) VALUES (40), (50), (60)",
+        "UPDATE gifts SET amount = amount + 1 WHERE id IN (2, 5)",
+        "DELETE FROM gifts WHERE id IN (3, 6)",
+    ] {
+        site.sql(write).expect("committed");
+    }
+    assert_eq!(site.run(&["backup", "take", "disk", "--network", "net/network.json"]).code, 0);
+    let guide = include_str!("../../../../docs/backups.md").lines().filter(|line| line.starts_with("troth disk read"));
+    let queries = guide.filter_map(|line| line.split('"').nth(1)).map(|sql| sql.replace("$H", &height.to_string()));
+    let found = Vec::from_iter(queries.map(|sql| read(&site, "disk", &format!("{sql} ORDER BY id"))["rows"].take()));
+    assert_eq!(found, [json!([[4, 40], [5, 51]]), json!([[2, 21]]), json!([[3]])]);
+}
