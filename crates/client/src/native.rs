@@ -1,6 +1,7 @@
 //! The core, driven by tokio, HTTP and files. Every future here needs a tokio runtime.
 
 mod address;
+mod batch_record;
 mod browser;
 pub(crate) mod call_queue;
 mod connect_timeout;
@@ -24,6 +25,7 @@ mod tls;
 mod transaction;
 mod versions;
 
+pub use batch_record::{BatchRecord, Resumption};
 pub use environment::{Environment, Simulator};
 pub use hello::{HTTP_PROTOCOL, announced_nonce};
 pub use hint_datagram::HintDatagrams;

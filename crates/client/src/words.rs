@@ -71,6 +71,17 @@ pub fn inert(text: &str) -> Cow<'_, str> {
         .collect()
 }
 
+/// What to tell a user whose `BATCH` does not begin at its start.
+#[cfg(feature = "native")]
+pub fn resumption(resumption: crate::Resumption, batches: &troth_sql::Batches) -> Option<String> {
+    let how = match resumption {
+        crate::Resumption::Afresh => return None,
+        crate::Resumption::Halfway => format!(", so this one goes on as `{}`", batches.resumption()),
+        crate::Resumption::Finished(_) => " once it had written every row, so this one writes nothing".into(),
+    };
+    Some(format!("An earlier run of this BATCH was cut off{how}."))
+}
+
 #[cfg(test)]
 mod tests {
     #[test]

@@ -116,8 +116,9 @@ impl Connection<'_> {
             self.wire.send(ParameterStatus::new("IntervalStyle".into(), style));
         }
         self.wire.send(ReadyForQuery::new(self.session.status()));
+        let was_waiting = self.session.ledger.has_settled() && self.wire.is_client_waiting();
         self.wire.flush()?;
-        self.session.ledger.forget_settled();
+        self.session.ledger.forget_settled(was_waiting);
         Ok(())
     }
 
@@ -245,7 +246,11 @@ impl Connection<'_> {
                 let name = execute.name.unwrap_or_default();
                 let mut portal = self.session.take_portal(&name)?;
                 self.copy_in(&mut portal)?;
-                let is_last = self.wire.is_at_sync();
+                // A driver's cursor asks for some rows and flushes. It sends no other statement before its Sync, and takes the
+                // rows of a write for the outcome, so that write commits first.
+                let is_cursor =
+                    execute.max_rows > 0 && portal.statement.is_write_with_rows() && self.wire.is_at_flush();
+                let is_last = is_cursor || self.wire.is_at_sync();
                 match self.session.start(&mut portal, is_last) {
                     // Only a transaction's last write can return a generated time or UUID, and its Sync may be on its way.
                     Err(problem) if problem.needs_to_be_alone && !is_last && self.wire.is_at_sync_soon() => {

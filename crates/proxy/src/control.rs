@@ -124,6 +124,8 @@ impl<'a> Words<'a> {
             ["release", name] | ["release", "savepoint", name] => Control::Release(name.into()),
             ["rollback", "to", name] | ["rollback", "to", "savepoint", name] => Control::RollbackTo(name.into()),
             ["set", "constraints", .., "immediate"] => Control::SetConstraints,
+            // Only a key that is declared INITIALLY DEFERRED counts as deferrable, and nothing makes that immediate.
+            ["set", "constraints", "all", "deferred"] => Control::Nothing("SET CONSTRAINTS"),
             ["set", ref rest @ ..] => self.set(rest)?,
             ["reset", "all"] => Control::ResetAll,
             ["reset", ref name @ ..] => {

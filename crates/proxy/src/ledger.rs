@@ -11,11 +11,13 @@ use super::{
     types::Field,
 };
 use futures_util::future::OptionFuture;
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{cell::Cell, mem, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::Instant};
-use troth_client::{Error, Failure, Outcome, Page, PagedQuery, Selected, TransactionBody, Warrant, words};
+use troth_client::{
+    BatchRecord, Error, Failure, Outcome, Page, PagedQuery, Resumption, Selected, TransactionBody, Warrant, words,
+};
 use troth_model::{Catalogue, Ending, Reason, Receipt, SecretKey, TransactionId, Version};
-use troth_sql::{Plan, Writer};
+use troth_sql::{Batches, Plan, Writer};
 
 pub struct Ledger<'a> {
     /// For the client, before whatever it is told next.
@@ -32,12 +34,23 @@ pub struct Ledger<'a> {
     has_committed: bool,
     /// Whether the present statement was aborted because one of its tables had been altered.
     was_outdated: bool,
-    /// They stay outstanding in the home until the client has been told, so that no crash can lose their endings.
-    settled: Vec<TransactionId>,
+    /// What has ended since the client was last told that the proxy is ready.
+    settled: Endings,
+    /// What it was told of then, unless it was seen to be waiting for that.
+    unconfirmed: Endings,
+    /// The place of the `BATCH` that is running.
+    pub batch_record: Option<BatchRecord>,
     /// How long to wait before the last transaction is tried again, if it aborted.
     retry_after: Duration,
     /// How long it took to learn of a new catalogue. The statement that needed it has that much less time.
     waited: Cell<Duration>,
+}
+
+/// They stay in the home until the client has been told, so that no crash of either side can lose them.
+#[derive(Default)]
+struct Endings {
+    transactions: Vec<TransactionId>,
+    batches: Vec<BatchRecord>,
 }
 
 impl<'a> Ledger<'a> {
@@ -54,6 +67,8 @@ impl<'a> Ledger<'a> {
             has_committed,
             was_outdated: false,
             settled,
+            unconfirmed: Endings::default(),
+            batch_record: None,
             retry_after,
             waited,
         }
@@ -115,7 +130,8 @@ impl<'a> Ledger<'a> {
 
     /// It is too late once something has committed, since an error would say that it had not.
     pub fn check_cancelled(&self) -> Checked<()> {
-        if *self.is_cancelled.borrow() && self.settled.is_empty() { Err(Problem::cancelled()) } else { Ok(()) }
+        let is_in_time = self.settled.transactions.is_empty();
+        if *self.is_cancelled.borrow() && is_in_time { Err(Problem::cancelled()) } else { Ok(()) }
     }
 
     /// All the rows, or none. `finish` takes the complete reading.
@@ -168,7 +184,7 @@ impl<'a> Ledger<'a> {
 
     /// Waits before a transaction that has aborted is tried again. Its client will never be told of that abort.
     pub fn back_off(&mut self) -> Checked<()> {
-        self.settled.pop().into_iter().for_each(|id| self.proxy.light_client.forget(id));
+        self.settled.transactions.pop().into_iter().for_each(|id| self.proxy.light_client.forget(id));
         self.wait(async { tokio::time::sleep(self.retry_after).await })
     }
 
@@ -184,6 +200,7 @@ impl<'a> Ledger<'a> {
         let light_client = self.proxy.light_client.for_write_after(self.waited.take());
         let signed = self.wait(light_client.sign(self.key()?, intent))??;
         let id = signed.id();
+        self.batch_record.iter_mut().try_for_each(|record| record.note_transaction(id))?;
         // Not 40003, since many programs try again after any error of class 40.
         let unknown = |reason: &str| {
             Problem::new("08007", format!("the outcome of transaction {id} is unknown: {reason}"))
@@ -198,13 +215,13 @@ impl<'a> Ledger<'a> {
             Err(_) => return Err(unknown("it was cancelled after it was sent")),
             Ok(Outcome::Unknown(error)) => return Err(unknown(&error.to_string())),
             Ok(Outcome::Expired(_)) => {
-                self.settled.push(id);
+                self.settled.transactions.push(id);
                 let expired = format!("expired: no block includes transaction {id}, and none ever can");
                 return Err(Problem::new("40000", expired).hint("it is safe to redo"));
             }
             Ok(Outcome::Included { receipt, warrant }) => (receipt, warrant),
         };
-        self.settled.push(id);
+        self.settled.transactions.push(id);
         self.tell_of_lies(&warrant.failures, warrant.server);
         self.was_outdated = matches!(receipt.ending, Ending::Aborted(Reason::TableAltered { .. }));
         let (ending, result) = match &receipt.ending {
@@ -226,8 +243,30 @@ impl<'a> Ledger<'a> {
         self.was_outdated
     }
 
-    pub fn forget_settled(&mut self) {
-        self.settled.drain(..).for_each(|id| self.proxy.light_client.forget(id));
+    pub fn has_settled(&self) -> bool {
+        !(self.settled.transactions.is_empty() && self.settled.batches.is_empty())
+    }
+
+    /// Call it after the flush that says that the proxy is ready. The first write to a socket whose peer has gone succeeds, and
+    /// only the next fails. So a flush confirms its own news only if the client `was_waiting` for it.
+    pub fn forget_settled(&mut self, was_waiting: bool) {
+        let earlier = mem::replace(&mut self.unconfirmed, mem::take(&mut self.settled));
+        for endings in [earlier].into_iter().chain(was_waiting.then(|| mem::take(&mut self.unconfirmed))) {
+            endings.transactions.into_iter().for_each(|id| self.proxy.light_client.forget(id));
+            endings.batches.into_iter().for_each(BatchRecord::remove);
+        }
+    }
+
+    /// Moves `batches` past the rows of an earlier run that was cut off.
+    pub fn begin_batches(&mut self, batches: &mut Batches) -> Checked<Resumption> {
+        let (record, resumption) = self.wait(self.proxy.light_client.resume_batches(batches))??;
+        self.batch_record = record;
+        self.notices.extend(words::resumption(resumption, batches).map(|note| Problem::new("01000", note)));
+        Ok(resumption)
+    }
+
+    pub fn end_batches(&mut self) {
+        self.settled.batches.extend(self.batch_record.take());
     }
 
     /// Most drivers hide notices, so the proxy says it aloud as well.

@@ -179,6 +179,10 @@ impl Prepared {
         })
     }
 
+    pub fn is_write_with_rows(&self) -> bool {
+        matches!(self.body, Body::Ledger { is_query: false, .. }) && self.fields.is_some()
+    }
+
     /// The zone to read it in, if the session's is `present` now.
     pub fn zone_in(&self, present: Zone) -> Zone {
         if self.zone == Zone::Other { Zone::Other } else { present }

@@ -42,6 +42,10 @@ pub struct Session<'a> {
     transaction: Transaction,
     /// Whether a statement about the schema has committed a part of the present transaction.
     has_lasting_changes: bool,
+    /// Whether the catalogue was fetched for the statement that has just been prepared, and has yet to run.
+    has_fresh_catalogue: bool,
+    /// What the present transaction has done to the [`UnusedTypes`].
+    changed_types: enumerations::ChangedTypes<'a>,
 }
 
 /// A statement with its values. A cursor is one too.
@@ -98,6 +102,7 @@ impl<'a> Session<'a> {
         ledger.warrant = NO_WARRANT.into();
         let (statements, portals, transaction) = Default::default();
         Self {
+            changed_types: enumerations::ChangedTypes::of(ledger.unused_types()),
             ledger,
             statements,
             portals,
@@ -106,6 +111,7 @@ impl<'a> Session<'a> {
             settings,
             transaction,
             has_lasting_changes: false,
+            has_fresh_catalogue: false,
         }
     }
 
@@ -120,6 +126,7 @@ impl<'a> Session<'a> {
     /// Outside BEGIN, the statements since the last Sync are one transaction, which ends here.
     pub fn sync(&mut self) -> Checked<()> {
         self.begin_statement();
+        self.has_fresh_catalogue = false;
         if !self.transaction.is_block {
             self.end().commit(&mut self.ledger)?;
             self.note_commit();
@@ -130,6 +137,7 @@ impl<'a> Session<'a> {
     /// Call it before the replies to writes are flushed ahead of their Sync. Outside BEGIN, drivers take those replies for
     /// the outcome, and some lose an error that comes only at the Sync.
     pub fn check_key(&mut self) -> Checked<()> {
+        self.has_fresh_catalogue = false;
         if self.transaction.is_block { Ok(()) } else { self.transaction.check_key(&mut self.ledger) }
     }
 
@@ -160,12 +168,14 @@ impl<'a> Session<'a> {
     /// From here on, no rollback undoes the settings and the held cursors of the transaction that has ended.
     fn note_commit(&mut self) {
         self.settings.commit();
+        self.changed_types.keep();
         self.portals_committed = self.portals_opened;
         self.has_lasting_changes = false;
     }
 
     fn roll_back(&mut self) {
         self.settings.roll_back_to(0);
+        self.changed_types.roll_back_to(0);
         self.portals.retain(|_, portal| portal.number < self.portals_committed);
         self.end();
     }
@@ -257,6 +267,7 @@ impl<'a> Session<'a> {
             return Err(Problem::unsupported("an interval as text under this IntervalStyle")
                 .hint("select the interval itself, or SET IntervalStyle = postgres"));
         }
+        let has_fresh_catalogue = mem::take(&mut self.has_fresh_catalogue);
         match &statement.body {
             Body::Empty => Ok(done("")),
             Body::Ledger { is_query, .. } => {
@@ -299,6 +310,9 @@ impl<'a> Session<'a> {
                 Ok(Progress::Rows("SELECT", Rows::of(vec![texts.collect()])?))
             }
             Body::Local(query) => {
+                if !has_fresh_catalogue && statement.shows_schema()? {
+                    self.refresh_unless_stalled()?;
+                }
                 let is_repeatable = self.settings.is_repeatable();
                 let now =
                     query.uses_now.then(|| self.transaction.fix_now(&mut self.ledger, is_repeatable)).transpose()?;

@@ -18,8 +18,8 @@ use super::{
 use std::sync::Arc;
 use troth_client::{PagedQuery, TransactionBody, TransactionBuilder};
 use troth_model::{
-    ColumnId, Comparison, Condition, Expression, Guard, Height, Moment, Range, Reads, SignedTransaction, Statement,
-    TableId, Timestamp, Value, Version, Versions, system::receipts, wire,
+    Catalogue, ColumnId, Comparison, Condition, Expression, Guard, Height, Moment, Range, Reads, SignedTransaction,
+    Statement, TableId, Timestamp, Value, Version, Versions, system::receipts, wire,
 };
 use troth_sql::{Command, Effects, Generation, Meaning, Plan, Source, WritePlan};
 
@@ -40,6 +40,8 @@ pub struct Transaction {
     intent: TransactionBody,
     /// The date of the state that it read first.
     date: Option<Timestamp>,
+    /// The catalogue of that state.
+    catalogue: Option<Arc<Catalogue>>,
     /// Whether an upsert has found nothing to do. What it read may be out of date, and only a commit can tell.
     has_idle_write: bool,
     /// What its writes have done to rows.
@@ -60,10 +62,17 @@ struct Savepoint {
     name: String,
     statements: usize,
     effects: usize,
-    changed_settings: usize,
-    opened_portals: u64,
+    session: SessionMark,
     /// Whether something that came after it has committed.
     is_out_of_reach: bool,
+}
+
+/// How many of each there were in the session before a savepoint.
+#[derive(Clone, Copy)]
+pub struct SessionMark {
+    pub changed_settings: usize,
+    pub changed_types: usize,
+    pub opened_portals: u64,
 }
 
 /// The outcome of a query or a write.
@@ -247,9 +256,10 @@ impl Transaction {
         let rows = match draft.run(command, &ledger.catalogue()) {
             Ok(Some(reading)) => {
                 let reading = reading.as_old_as(self.date.filter(|_| pin.is_some()));
+                let reading = reading.meant_as_under(self.catalogue.clone().filter(|_| pin.is_some()));
                 ledger.read(pin.or(height).into_iter().fold(reading, PagedQuery::pinned_at), |reading| {
                     if !self.has_read() {
-                        self.date = reading.date();
+                        (self.date, self.catalogue) = (reading.date(), reading.catalogue());
                     }
                     self.now = self.now.or(reading.date());
                     (rows_written, shows_own_writes) = (reading.rows_written(), reading.shows_own_writes());
@@ -421,21 +431,14 @@ impl Transaction {
         self.intent.meaning.extend(meaning);
     }
 
-    pub fn save(&mut self, name: &str, changed_settings: usize, opened_portals: u64) -> Checked<()> {
+    pub fn save(&mut self, name: &str, session: SessionMark) -> Checked<()> {
         if !self.is_block {
             return Err(Problem::new("25P01", "a savepoint needs BEGIN"));
         } else if self.savepoints.len() == SAVEPOINTS_MAX || name.len() > NAME_BYTES_MAX {
             return Err(Problem::new("54000", "there are too many savepoints, or this one's name is too long"));
         }
         let (statements, effects) = (self.writes(), self.effects.writes());
-        self.savepoints.push(Savepoint {
-            name: name.into(),
-            statements,
-            effects,
-            changed_settings,
-            opened_portals,
-            is_out_of_reach: false,
-        });
+        self.savepoints.push(Savepoint { name: name.into(), statements, effects, session, is_out_of_reach: false });
         Ok(())
     }
 
@@ -443,11 +446,9 @@ impl Transaction {
         self.savepoint(name).map(|place| self.savepoints.truncate(place))
     }
 
-    /// Returns how many changes to settings, and how many portals, came before the savepoint.
-    pub fn roll_back_to(&mut self, name: &str) -> Checked<(usize, u64)> {
+    pub fn roll_back_to(&mut self, name: &str) -> Checked<SessionMark> {
         let place = self.savepoint(name)?;
-        let Savepoint { statements, effects, changed_settings, opened_portals, is_out_of_reach, .. } =
-            self.savepoints[place];
+        let Savepoint { statements, effects, session, is_out_of_reach, .. } = self.savepoints[place];
         if is_out_of_reach {
             return Err(Problem::new("2D000", "a change of the schema has committed what came after that savepoint"));
         }
@@ -460,7 +461,7 @@ impl Transaction {
         self.effects.truncate(effects);
         self.savepoints.truncate(place + 1);
         self.has_failed = false;
-        Ok((changed_settings, opened_portals))
+        Ok(session)
     }
 
     fn savepoint(&self, name: &str) -> Checked<usize> {

@@ -127,6 +127,12 @@ impl Wire {
         Ok(arrived)
     }
 
+    /// Whether the client is connected, and has sent nothing that has yet to be read from the socket.
+    pub fn is_client_waiting(&self) -> bool {
+        let peeked = self.socket().set_nonblocking(true).and_then(|()| self.socket().peek(&mut [0]));
+        self.socket().set_nonblocking(false).is_ok() && peeked.is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+    }
+
     /// Whether Flush comes next, so that the client may be about to wait for replies.
     pub fn is_at_flush(&mut self) -> bool {
         io::BufRead::fill_buf(&mut self.socket).is_ok_and(|next| next.first() == Some(&b'H'))

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use troth_model::{Catalogue, Datum, Hash};
+use troth_model::{Catalogue, Datum, Hash, Statement};
 
 use crate::error::Span;
 use crate::{Command, Meaning, Plan, Sql, SqlError};
@@ -65,6 +65,33 @@ impl Batches {
     /// Call it once the write has committed. Returns whether another range follows.
     pub fn advance(&mut self) -> bool {
         self.end.take().map(|end| self.done = Some(end)).is_some()
+    }
+
+    /// Whether its rows come out the same if some are written twice, as with a `SET` of constants.
+    pub fn is_idempotent(&self, catalogue: &Catalogue) -> bool {
+        let whole = format!("{} WHERE {}", self.text(self.head), self.remaining());
+        let Ok(Command::Write(writes)) = self.plan(whole, catalogue) else { return false };
+        writes.iter().all(|write| match write {
+            Statement::Update { set, .. } => set.iter().all(|(own, _)| set.iter().all(|(_, to)| !to.mentions(*own))),
+            _ => true,
+        })
+    }
+
+    /// What another run of the same write has in common with it, whatever its size and its `AFTER`.
+    pub fn identity(&self, catalogue: &Catalogue) -> Result<Vec<String>, SqlError> {
+        let table = self.read_of_end(catalogue)?.sources.first().map(|source| source.scan.table.0.to_string());
+        let text = [Some(self.head), self.filter].map(|span| span.map_or("", |span| self.text(span)).to_owned());
+        Ok(table.into_iter().chain(text).chain(self.sql().parameters.iter().map(literal)).collect())
+    }
+
+    /// The key that the present range follows, and its own last key unless it is the last range. Both are SQL.
+    pub fn range(&self) -> (Option<&str>, Option<&str>) {
+        (self.after(), self.end.as_deref())
+    }
+
+    /// Goes on from an earlier run, which has written the rows up to the key `done` in the history with this `name`.
+    pub fn resume(&mut self, done: Option<String>, name: Hash) {
+        (self.done, self.meaning.history) = (done, Some(name));
     }
 
     /// Call it if the write was too large. Returns whether a smaller one can be tried.

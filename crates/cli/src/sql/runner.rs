@@ -21,7 +21,8 @@ use tokio::{
     signal::unix::{Signal, SignalKind, signal},
 };
 use troth_client::{
-    Action, Error, Invalid, LightClient, Outcome, Page, PagedQuery, Session, TransactionBody, Unsent, Warrant,
+    Action, BatchRecord, Error, Invalid, LightClient, Outcome, Page, PagedQuery, Session, TransactionBody, Unsent,
+    Warrant,
 };
 use troth_model::{Catalogue, Datum, Ending, Hash, Height, SecretKey, TransactionId};
 use troth_sql::WritePlan;
@@ -41,6 +42,8 @@ pub struct Runner {
     session: Session,
     /// The rows that the last write returns. They are read once its outcome has been reported.
     returning: Option<PagedQuery>,
+    /// The place of the present `BATCH`, until its report has been printed.
+    batch_record: RefCell<Option<BatchRecord>>,
     /// How long the present statement has waited for the catalogue.
     waited: Duration,
     runtime: Runtime,
@@ -62,6 +65,7 @@ impl Runner {
             light_client,
             session,
             returning,
+            batch_record: RefCell::default(),
             waited,
             runtime,
             ctrl_c,
@@ -172,6 +176,7 @@ impl Runner {
         let settled = report.settled();
         report.print(self.format, style)?;
         settled.into_iter().for_each(|id| self.light_client.forget(id));
+        self.batch_record.take().into_iter().for_each(BatchRecord::remove);
         Ok(())
     }
 
@@ -291,6 +296,9 @@ impl Runner {
             Ok(signed) => signed,
             Err(too_large) => return Report::invalid(too_large),
         };
+        if let Some(Err(error)) = self.batch_record.borrow_mut().as_mut().map(|it| it.note_transaction(signed.id())) {
+            return error.into();
+        }
         match (self.light_client.keep(&signed), offline) {
             (Ok(()), None) => self.report_outcome(&light_client, signed.id(), light_client.send(&signed)),
             (Ok(()), Some(error)) => {

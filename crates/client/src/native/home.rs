@@ -58,6 +58,11 @@ impl Home {
         Ok(())
     }
 
+    /// The folder of the [`super::BatchRecord`]s.
+    pub fn batches_dir(&self) -> PathBuf {
+        self.file.with_extension("batches")
+    }
+
     fn try_lock(&self) -> io::Result<Option<Lock>> {
         let file = File::options().create(true).append(true).open(self.file.with_extension("lock"))?;
         match file.try_lock() {

@@ -76,6 +76,16 @@ pub struct Constraint<'a> {
     pub definition: String,
 }
 
+impl Constraint<'_> {
+    /// Those of a key in their order, or those that a check reads.
+    pub fn constrained_columns(&self) -> Vec<ColumnId> {
+        let table = self.table.1;
+        let checks = table.rules.iter().filter(|rule| self.kind == "c" && rule.name == self.name);
+        let read = table.visible_columns().map(|(id, _)| id).filter(|&id| checks.clone().any(|it| it.kind.reads(id)));
+        self.columns.iter().copied().chain(read).collect()
+    }
+}
+
 impl<'a> Objects<'a> {
     pub fn new(catalogue: &'a Catalogue) -> Self {
         let mut objects = Self { annotations: Some(catalogue.annotations()), ..Self::default() };

@@ -251,12 +251,13 @@ impl Local<'_> {
                 })
                 .collect(),
             "pg_constraint" => {
-                let described = constraints.map(
-                    |&Constraint { oid, name, table, kind, columns, index, parent, actions, .. }| {
+                let described =
+                    constraints.map(|each @ &Constraint { oid, name, table, kind, index, parent, actions, .. }| {
                         let (parent, referred) =
                             parent.map_or((0, None), |(parent, columns)| (parent.0, Some(numbers(columns))));
                         let ReferentialActions { on_delete, on_update, is_deferred } = actions;
-                        let own = row![oid, name, kind, table.0, index, numbers(columns), parent, referred];
+                        let columns = numbers(&each.constrained_columns());
+                        let own = row![oid, name, kind, table.0, index, columns, parent, referred];
                         [
                             own,
                             row![
@@ -268,8 +269,7 @@ impl Local<'_> {
                             ],
                         ]
                         .concat()
-                    },
-                );
+                    });
                 described.collect()
             }
             "table_constraints" => {
@@ -289,11 +289,9 @@ impl Local<'_> {
             }
             "constraint_column_usage" => {
                 let used = constraints.flat_map(|each| {
-                    let ((_, table), columns) = each.parent.unwrap_or((each.table, each.columns));
-                    let checked = table.rules.iter().filter(|rule| each.kind == "c" && rule.name == each.name);
-                    let is_used =
-                        |id: &ColumnId| columns.contains(id) || checked.clone().any(|rule| rule.kind.reads(*id));
-                    let used = table.visible_columns().filter(|(id, _)| is_used(id)).map(|(_, column)| {
+                    let own = each.constrained_columns();
+                    let ((_, table), columns) = each.parent.unwrap_or((each.table, &own));
+                    let used = table.visible_columns().filter(|(id, _)| columns.contains(id)).map(|(_, column)| {
                         let own = row![database, schema_of(each.table.1).1, each.name];
                         [row![database, schema_of(table).1, &*table.name, &*column.name], own].concat()
                     });

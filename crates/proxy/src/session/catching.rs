@@ -20,7 +20,7 @@ impl Session<'_> {
         if fields.is_empty() || !portal.statement.parameters.is_empty() {
             return Err(Problem::unsupported("this function"));
         }
-        self.transaction.save(SAVEPOINT, self.settings.changes(), self.portals_opened)?;
+        self.transaction.save(SAVEPOINT, self.mark())?;
         let caught = match self.start(&mut portal, false) {
             Err(problem) if problem.code == "23505" && problem.detail().is_some() => {
                 self.transaction.roll_back_to(SAVEPOINT).map(|_| problem.detail().map(String::from))

@@ -72,12 +72,19 @@ impl Session<'_> {
         let prepared = self.prepare_by_known_catalogue(text, declared);
         let needs_newest =
             prepared.as_ref().map_or_else(|problem| Ok(problem.may_be_outdated), Prepared::shows_schema)?;
-        match needs_newest.then(|| self.ledger.refresh_catalogue()).transpose()? {
-            None | Some(Ok(false)) => prepared,
-            Some(Ok(true)) => self.prepare_by_known_catalogue(text, declared),
-            // A stalled chain still answers about the past, and drivers ask the catalogues as they connect.
-            Some(Err(Error::Stalled(_))) if prepared.is_ok() => prepared,
-            Some(Err(error)) => Err(error.into()),
+        let may_have_changed = match &prepared {
+            Ok(_) => needs_newest && self.refresh_unless_stalled()?,
+            Err(_) => needs_newest && self.ledger.refresh_catalogue()??,
+        };
+        self.has_fresh_catalogue = needs_newest;
+        if may_have_changed { self.prepare_by_known_catalogue(text, declared) } else { prepared }
+    }
+
+    /// A stalled chain still answers about the past, and drivers ask the catalogues as they connect.
+    pub(super) fn refresh_unless_stalled(&self) -> Checked<bool> {
+        match self.ledger.refresh_catalogue()? {
+            Err(Error::Stalled(_)) => Ok(false),
+            refreshed => Ok(refreshed?),
         }
     }
 

@@ -6,6 +6,7 @@ use crate::{
     prepared::{Prepared, Statements},
     problem::{Checked, Problem},
     spool::{Rows, Spool},
+    transaction::SessionMark,
 };
 
 impl Session<'_> {
@@ -34,13 +35,13 @@ impl Session<'_> {
                 }
                 "ROLLBACK"
             }
-            Control::Savepoint(name) => {
-                self.transaction.save(name, self.settings.changes(), self.portals_opened).and(Ok("SAVEPOINT"))?
-            }
+            Control::Savepoint(name) => self.transaction.save(name, self.mark()).and(Ok("SAVEPOINT"))?,
             Control::Release(name) => self.transaction.release(name).and(Ok("RELEASE"))?,
             Control::RollbackTo(name) => {
-                let (settings, portals) = self.transaction.roll_back_to(name)?;
-                self.settings.roll_back_to(settings);
+                let SessionMark { changed_settings, changed_types, opened_portals: portals } =
+                    self.transaction.roll_back_to(name)?;
+                self.settings.roll_back_to(changed_settings);
+                self.changed_types.roll_back_to(changed_types);
                 self.portals.retain(|_, portal| portal.number < portals && portal.writes <= self.transaction.writes());
                 "ROLLBACK"
             }
@@ -86,6 +87,14 @@ impl Session<'_> {
             }
         };
         Ok(Progress::Done(tag.into()))
+    }
+
+    pub(super) fn mark(&self) -> SessionMark {
+        SessionMark {
+            changed_settings: self.settings.changes(),
+            changed_types: self.changed_types.count(),
+            opened_portals: self.portals_opened,
+        }
     }
 
     fn assign(&mut self, assignments: &[Assignment], is_local: bool) -> Checked<()> {

@@ -1,7 +1,8 @@
 //! `BATCH`, through the proxy and in `troth sql`.
 
 use super::{KEY, Proxy};
-use crate::harness::Site;
+use crate::{harness::Site, mirrors::url, relay::relay};
+use std::sync::{Mutex, mpsc};
 
 #[test]
 fn a_write_that_is_too_large_goes_in_batches_and_resumes_where_it_stopped() {
@@ -56,4 +57,43 @@ fn a_write_that_is_too_long_to_count_does_not_accuse_the_servers() {
     let delete = format!("BEGIN; DELETE FROM lines WHERE (fund, line) IN ({pairs}); COMMIT");
     let said = Proxy::start(&site, &KEY).psql(&delete).err;
     assert!(said.contains("54000") && said.contains("several statements"), "{said}");
+}
+
+/// The run is killed while its nth transaction is on its way, which either has reached the network or has not.
+#[test]
+fn a_batch_that_was_killed_writes_no_row_twice_when_it_is_run_again() {
+    let site = super::site_on("CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n < 10))");
+    site.sql("INSERT INTO t SELECT id, 0 FROM generate_series(1, 5) id").expect("committed");
+    let batch = "BATCH 2 UPDATE t SET n = n + 1";
+    for (round, (nth, arrives)) in (1..).zip([(1, true), (2, true), (2, false), (3, true)]) {
+        let (upstream, sent, (held, is_held)) = (url(&site, 0), Mutex::new(Vec::new()), mpsc::channel());
+        let holding = relay(move |exchange| {
+            let mut sent = sent.lock().unwrap();
+            if exchange.target.contains("submit") {
+                // A request begins with the transaction's length, its signer and its salt.
+                let start = exchange.body[..53].to_vec();
+                let is_new = !sent.contains(&start);
+                sent.extend(is_new.then_some(start));
+            }
+            let is_passed = sent.len() < nth;
+            drop(sent);
+            let response = (is_passed || arrives).then(|| exchange.pass_to(&upstream)).flatten();
+            if !is_passed {
+                let _ = held.send(());
+            }
+            response.filter(|_| is_passed)
+        });
+        let mut run = site.troth(&Site::sql_args(&["--server", &holding, "-c", batch])).spawn().unwrap();
+        is_held.recv().unwrap();
+        run.kill().and_then(|()| run.wait()).unwrap();
+        if (nth, arrives) == (2, true) {
+            // A run that fails before it has written anything leaves the record to the next.
+            site.sql("UPDATE t SET n = n + 8 WHERE id = 5").expect("committed");
+            site.sql(batch).expect("rejected");
+            site.sql("UPDATE t SET n = n - 8 WHERE id = 5").expect("committed");
+        }
+        site.sql(batch).expect("committed");
+        let counts = site.sql_with(&["--strict"], "SELECT n, count(*) FROM t GROUP BY n").expect("verified");
+        assert_eq!(counts["rows"], serde_json::json!([[round, 5]]), "killed at transaction {nth}");
+    }
 }

@@ -1,8 +1,9 @@
 //! The protocol byte by byte: what no driver sends on request, and garbage.
 
 use super::{KEY, Proxy, site, site_on};
-use crate::harness::Site;
+use crate::harness::{Site, signal, until};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rustix::process::Signal;
 use std::{
     io::{Read, Write},
     net::{Shutdown, TcpStream},
@@ -59,6 +60,18 @@ fn story(proxy: &Proxy, messages: &[Vec<u8>]) -> String {
         });
     }
     told.join(" ").split_once("Z(I) ").unwrap().1.into()
+}
+
+/// Sends `messages`, and returns how many rows come before the proxy is ready again.
+fn count_rows(socket: &mut TcpStream, messages: &[u8]) -> usize {
+    socket.write_all(messages).unwrap();
+    let (mut rows, mut head) = (0, [0; 5]);
+    while head[0] != b'Z' {
+        socket.read_exact(&mut head).unwrap();
+        socket.read_exact(&mut vec![0; u32::from_be_bytes(head[1..].try_into().unwrap()) as usize - 4]).unwrap();
+        rows += usize::from(head[0] == b'D');
+    }
+    rows
 }
 
 #[test]
@@ -416,4 +429,70 @@ fn a_lone_write_returns_its_uuid_although_its_sync_is_late() {
     let told = flushed(&proxy, ["INSERT INTO t (body) VALUES ('a') RETURNING id".into()]);
     assert!(!told.contains("E(0A000"), "it was taken for a part of a longer transaction");
     assert_eq!(told, "1 2 D C(INSERT 0 1) 1 Z(I)");
+}
+
+/// This is what `pg-cursor` sends. A Parse after the Flush hides the Sync, which that driver sends once it has handed the rows over.
+#[test]
+fn a_write_through_a_drivers_cursor_commits_before_its_rows_are_sent() {
+    let site = site_on(DOUBLE_ENTRIES);
+    let proxy = Proxy::start(&site, &KEY);
+    let through_cursor = |rows: &str| {
+        let write = parse("", &format!("INSERT INTO t VALUES {rows} RETURNING id"));
+        let read = [execute("c", 1), message(b'H', &[])].concat();
+        story(&proxy, &[write, bind("c", ""), read.clone(), read, parse("", ""), sync()])
+    };
+    assert_eq!(through_cursor("(1, 1, 50)"), "1 2 E(23514) Z(I)");
+    assert_eq!(through_cursor("(1, 1, 50), (2, 1, -50)"), "1 2 D s D C(INSERT 0 1) 1 Z(I)");
+    assert_eq!(proxy.psql("SELECT count(*) FROM t").ok(), "2\n");
+}
+
+#[test]
+fn a_write_stays_in_the_home_if_its_client_has_gone_before_its_outcome() {
+    let site = site_on("CREATE TABLE t (id INT PRIMARY KEY, n INT);");
+    let proxy = Proxy::start(&site, &KEY);
+    let mut names = std::fs::read_dir(site.path(".")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let home = names.find(|name| name.starts_with("proxy-")).unwrap();
+    let outbox = site.path(format!("{home}/{}.outbox", site.network().id));
+    // The proxy is paused meanwhile, so the client has gone before the outcome is known.
+    let send_and_leave = |sql: &str| {
+        let mut socket = TcpStream::connect(("127.0.0.1", proxy.port)).unwrap();
+        count_rows(&mut socket, STARTUP);
+        signal(proxy.process.id(), Signal::STOP);
+        socket.write_all(&query(sql)).and_then(|()| socket.shutdown(Shutdown::Write)).unwrap();
+        signal(proxy.process.id(), Signal::CONT);
+        socket.read_to_end(&mut Vec::new()).unwrap();
+    };
+    proxy.psql("INSERT INTO t VALUES (1, 0), (2, 0)").ok();
+    until("the proxy has forgotten the write", || outbox.read_dir().unwrap().next().is_none());
+    send_and_leave("INSERT INTO t VALUES (3, 0)");
+    let told = site.run(&["outcome", "--network", "net/network.json", "--home", &home]);
+    assert!(told.stdout.contains("committed"), "{}{}", told.stdout, told.stderr);
+
+    let batch = "BATCH 2 UPDATE t SET n = n + 1";
+    send_and_leave(batch);
+    let again = proxy.psql(batch);
+    assert!(again.ok() == "UPDATE 0\n" && again.err.contains("An earlier run"), "{}{}", again.out, again.err);
+    assert_eq!(proxy.psql(batch).ok(), "UPDATE 3\n");
+    assert_eq!(proxy.psql("SELECT DISTINCT n FROM t").ok(), "2\n");
+}
+
+#[test]
+fn a_prepared_query_on_the_catalogues_sees_a_later_change() {
+    let site = site_on("CREATE TABLE funds (id INT PRIMARY KEY);");
+    let proxy = Proxy::start(&site, &["--strict"]);
+    let mut socket = TcpStream::connect(("127.0.0.1", proxy.port)).unwrap();
+    let mut count_rows = |messages: &[u8]| count_rows(&mut socket, messages);
+    count_rows(STARTUP);
+    let columns = "SELECT column_name FROM information_schema.columns WHERE table_name = 'funds'";
+    count_rows(&[parse("s", columns), sync()].concat());
+    crate::governance::pass(&site, "ALTER TABLE funds ADD frozen BOOLEAN");
+    assert_eq!(count_rows(&[bind("", "s"), execute("", 0), sync()].concat()), 2);
+    crate::governance::pass(&site, "ALTER TABLE funds ADD name TEXT");
+    assert_eq!(count_rows(&query("EXECUTE s")), 3);
+
+    let pounds = query("SELECT sum(id) / 100 FROM funds");
+    count_rows(&query("BEGIN ISOLATION LEVEL REPEATABLE READ"));
+    assert_eq!(count_rows(&pounds), 1);
+    crate::governance::pass(&site, "ALTER TABLE funds ALTER id TYPE BIGINT");
+    assert_eq!(count_rows(&pounds), 0, "an open transaction has computed with a wider type");
 }

@@ -117,3 +117,25 @@ fn what_pg_dump_writes_founds_a_network_and_becomes_a_proposal() {
     proxy.psql("UPDATE shop SET name = 'a longer name'").ok();
     assert_eq!(proxy.psql(CONTENTS).ok(), ask(&postgres, CONTENTS).ok());
 }
+
+#[test]
+fn types_and_checks_are_declared_and_found_as_in_postgres() {
+    let mut site = Site::new();
+    site.write("empty.sql", "");
+    site.up(&["--dev", "--listen", "127.0.0.1:0", "--schema", "empty.sql"]);
+    let proxy = Proxy::start(&site, &["--key", "net/keys/charity-0.key"]);
+    let create = |label: &str| format!("CREATE TYPE stage AS ENUM ('{label}')");
+    proxy.psql(&format!("BEGIN; {}; ROLLBACK", create("undone"))).ok();
+    proxy.psql(&format!("BEGIN; SAVEPOINT a; {}; ROLLBACK TO a; {}; COMMIT", create("undone"), create("draft"))).ok();
+    proxy.psql("BEGIN; DROP TYPE stage; ROLLBACK").ok();
+    proxy.psql(&create("paid")).fails_with(&["42710"]);
+    proxy.psql(&format!("DO $$ BEGIN {}; EXCEPTION WHEN duplicate_object THEN null; END $$", create("paid"))).ok();
+    proxy.psql("CREATE TABLE grants (id INT PRIMARY KEY, stage stage, n INT CHECK (n >= 0), CHECK (id < n))").ok();
+    proxy.psql("INSERT INTO grants VALUES (1, 'draft', 2)").ok();
+
+    assert_eq!(
+        proxy.psql("SELECT conkey FROM pg_constraint WHERE conname LIKE 'grants%check' ORDER BY conname").ok(),
+        "{1,3}\n{3}\n"
+    );
+    proxy.psql("BEGIN; SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED; COMMIT").ok();
+}
