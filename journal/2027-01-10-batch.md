@@ -12,7 +12,7 @@ summary: BATCH splits a large UPDATE or DELETE by ranges of the primary key, on 
 | Split any large write unasked | It would no longer be atomic, and nobody would know |
 | A job that validators run | It needs new rules, and must keep the signer's rights while keys change |
 | Repeat the write with a `LIMIT` until no row is left | `SET n = n + 1` never ends, or writes a row twice |
-| **Ranges of the primary key, on the client** | A killed client forgets where it was |
+| **Ranges of the primary key, on the client** | A killed client forgets where it was, unless [its home keeps that](bugs/2027-01-10-bug-KN39-a-killed-batch-wrote-rows-twice.md) |
 
 Each batch asks for the key of its last row, and adds that range to the `WHERE`. So a write that validators can evaluate still reads nothing and never aborts.
 The batches are made as text and planned again, which lets them follow a change of the schema. Only this option was built.

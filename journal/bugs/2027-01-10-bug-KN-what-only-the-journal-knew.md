@@ -5,21 +5,19 @@ state: open
 # KN: the bugs that only the journal or a caveat knew
 
 **Found by** an independent reading of the whole repository at 0.3.0, for which nothing was run. It found 57 that neither list had.
-[The known issues](../../README.md#known-issues) say how each shows. KN6, KN15, KN16, KN23 and KN41 have entries of their own, and KN32 is ST1. KN7 is [a limit](../../docs/limits.md#what-troth-cannot-prevent), KN31 follows from the assumptions, and KN35 is [the missed target](../../docs/performance.md). KN20 ended when the publisher's port got a server's admission.
+[The known issues](../../README.md#known-issues) say how each shows. KN1, KN6, KN10, KN15, KN16, KN23, KN39 and KN41 have entries of their own, and KN32 is ST1. KN7 is [a limit](../../docs/limits.md#what-troth-cannot-prevent), KN31 follows from the assumptions, and KN35 is [the missed target](../../docs/performance.md). KN20 ended when the publisher's port got a server's admission.
 
 ## The product
 
-Only KN10, KN22 and KN37 have a test.
+Only KN22 and KN37 have a test.
 
 | Id | The cause | A fix to try |
 |---|---|---|
-| KN1 | The proxy returns a write's rows at a Flush, before its commit. | Refuse that Flush for a write that can still fail. |
 | KN2 | An update checks the merged file only by its checksums. | Hash the changed segments as they are read back. |
 | KN3 | A newcomer's incarnation has 16 random bits. | Widen it in new rules. |
 | KN4, KN5 | Without a balance or a total, nothing tells a cut or corrected file from a sound one. | Ask whenever the last stored day gains a line, and demand `--total` or `--unchecked` for every file. |
 | KN8 | A bare height names no history. | Make a cursor hold its header's hash. |
 | KN9 | A stored constraint keeps the meaning of its rules. | List such constraints at the vote. |
-| KN10 | A server's condition takes a division by zero for NULL. | Apply such conditions in the client, as writes do. |
 | KN11 | One server's sign of a halt is enough. | Demand signs from f + 1. |
 | KN12 | A block may be dated on a whole second. | Make that invalid in new rules. |
 | KN13 | An `UPDATE` can set a parent's key from a value that is yet to be generated. | Refuse the query that follows it. |
@@ -39,7 +37,6 @@ Only KN10, KN22 and KN37 have a test.
 | KN33 | Writes have no bounded share of the processor. | Ration them. One attempt was dropped. |
 | KN34 | In a small run, most of the growth was memory that the allocator had not given back. | Collect on each thread, and turn the allocator's huge pages off. |
 | KN36, KN38 | The client checks or plans by a state that is no longer the newest. | Try again with a newer one. |
-| KN39 | A `BATCH` keeps its place only in memory. | Keep it in the home. |
 | KN40 | A client refuses a certificate that is older than its own. | Let clients hand theirs on. |
 | KN55 | A transaction that has read a row conflicts with every write to it. 57,164 of 57,387 tries aborted on a starved machine. | None has been designed. |
 

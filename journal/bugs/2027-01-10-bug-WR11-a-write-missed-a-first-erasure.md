@@ -1,5 +1,5 @@
 ---
-state: partly fixed
+state: fixed
 ---
 
 # WR11: a write took an erased value for one that was not erased
@@ -10,9 +10,9 @@ state: partly fixed
 
 **Cause.** The call becomes NULL while the column has no marks, and gaining marks does not count as an alteration.
 
-**Fix.** Such a write fetches the catalogue first, and carries a guard that the column has no erasure. A constraint that calls `erased_at` on a column without marks still takes it for NULL.
+**Fix.** Such a write fetches the catalogue first, and carries a guard that the column has no erasure. A constraint, a partial index or a materialized view is never bound again, so a proposal is refused if one calls it for a column without marks. So is a schema file under rules 5. One that was declared before keeps its NULL, and must be dropped.
 
-**Test.** `a_write_that_takes_a_column_for_never_erased_fails_once_it_has_been`, in `crates/testkit/tests/governance/meaning.rs`.
+**Test.** `a_write_that_takes_a_column_for_never_erased_fails_once_it_has_been`, in `crates/testkit/tests/governance/meaning.rs`, and `validators_keep_no_mark_of_erasure_as_a_null` in `kept_meaning.rs` beside it.
 
 **Cost.** One round trip and one guard, until the column has marks.
 

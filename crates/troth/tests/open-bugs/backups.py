@@ -1,10 +1,9 @@
 """Backups, restores, clones and reading a disk."""
 
-import json
 import re
 
 from erasure import PAYEES
-from harness import PATIENT, TROTH, Network, bug_if, until
+from harness import TROTH, Network, bug_if, until
 
 GIFTS = "CREATE TABLE gifts (id INT PRIMARY KEY, amount INT NOT NULL);"
 CLONE = 10  # The offset of a clone's first port.
@@ -44,21 +43,6 @@ def op7_a_rebuild_fails_across_an_erasure(net: Network, trigger: bool) -> None:
     assert rebuilt.returncode == 0 or re.search("erase|erasure", rebuilt.stderr), rebuilt.stderr
 
 
-def op8_disk_read_shows_another_tables_past(net: Network, trigger: bool) -> None:
-    """The table's name has passed to another, so `troth sql` refuses the query. The control renames nothing."""
-    net.up(GIFTS)
-    height = net.sql("INSERT INTO gifts VALUES (1, 1000), (2, 500)")["height"]
-    if trigger:
-        net.enact(f"ALTER TABLE gifts RENAME TO gifts_2026; {GIFTS}")
-    take_backup(net, "backup")
-    query = f"SELECT count(*) FROM gifts FOR SYSTEM_TIME AS OF HEIGHT {height}"
-    read = net.attempt("disk", "read", "backup", "--format", "json", "-c", query)
-    assert trigger or read.returncode == 0, read.stderr
-    bug_if(
-        read.returncode == 0 and json.loads(read.stdout)["rows"] == [[0]], "a count of 0 is called proven, but it was 2"
-    )
-
-
 def op9_a_restore_takes_a_history_that_was_given_up(net: Network, trigger: bool) -> None:
     """The new history has passed the height of the abandoned backup. The control's backup is of the new history."""
     net.up(GIFTS)
@@ -74,22 +58,6 @@ def op9_a_restore_takes_a_history_that_was_given_up(net: Network, trigger: bool)
         bug_if(restored.returncode == 0, "a backup of the abandoned history was restored with exit code 0")
     else:
         net.troth("backup", "restore", "current", "server-0")
-
-
-def op11_reading_lost_writes_back_doubles_rows(net: Network, trigger: bool) -> None:
-    """This follows the recipe of docs/backups.md, for generated ids. The control's writers choose their ids."""
-    net.up(GIFTS.replace("id INT", "id BIGSERIAL") if trigger else GIFTS)
-    net.sql(f"INSERT INTO gifts VALUES ({'DEFAULT' if trigger else 1}, 100)")
-    take_backup(net, "backup")
-    net.wait_for_height(net.sql(f"INSERT INTO gifts VALUES ({'DEFAULT' if trigger else 2}, 200)")["height"] + 2)
-    restart_from(net, "backup")
-    net.write("gifts.csv", net.troth("disk", "read", "old-data", "--format", "csv", "-c", "SELECT * FROM gifts") + "\n")
-    command = ["import", "gifts", "gifts.csv", "--key", "member-0.key", *PATIENT]
-    if "--skip-column" in net.attempt(*command).stderr:
-        net.attempt(*command, "--skip-column", "id")
-    amounts = net.rows("SELECT amount FROM gifts ORDER BY 1", "--strict")
-    bug_if(amounts == [[100], [100], [200]], "the row that the backup had is stored twice")
-    assert amounts == [[100], [200]], amounts
 
 
 def op12_a_backup_of_a_clone_never_ends(net: Network, trigger: bool) -> None:

@@ -6,7 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import PATIENT, TROTH, Network, bug_if, until
+from harness import TROTH, Network, bug_if, until
 
 PAYEES = "CREATE TABLE payees (id INT PRIMARY KEY, name TEXT); ALTER TABLE payees ALTER name SET ERASABLE;"
 
@@ -87,23 +87,6 @@ def st2_a_row_with_many_versions_cannot_be_erased(net: Network, trigger: bool) -
     enacted = net.try_sql(f"ENACT '{net.approve('ERASE name FROM funds WHERE id = 7')}'")
     bug_if(enacted.get("code") == "too_much_work", "the approved erasure of one name needs too much work")
     assert enacted["status"] == "committed", enacted
-
-
-def wr11_a_check_takes_an_erased_value_for_never_erased(net: Network, trigger: bool) -> None:
-    """The constraint is declared before its column has marks. The control's comes later, and is refused."""
-    net.up("CREATE TABLE payees (id INT PRIMARY KEY, name TEXT, open BOOLEAN);")
-    check = "ALTER TABLE payees ADD CHECK (NOT open OR erased_at(name) IS NULL)"
-    if trigger:
-        net.enact(check)
-        net.troth("job", "run", "--key", "member-0.key", *PATIENT)
-    net.enact("ALTER TABLE payees ALTER name SET ERASABLE")
-    if not trigger:
-        assert net.try_sql(f"PROPOSE 'A check' AS $$ {check} $$")["status"] == "invalid"
-        return
-    net.sql("INSERT INTO payees VALUES (1, 'Ana', false)")
-    net.sql("ERASE name FROM payees WHERE id = 1")
-    reopened = net.try_sql("UPDATE payees SET open = true WHERE id = 1")
-    bug_if(reopened["status"] == "committed", "a row that breaks the constraint was stored")
 
 
 def kn37_one_members_erasure_shuts_the_others_out(net: Network, trigger: bool) -> None:
