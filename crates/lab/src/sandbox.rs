@@ -10,7 +10,7 @@ use troth_cli::{
     Interrupt,
     cluster::{
         local,
-        local::{Cluster, Ports},
+        local::{Cluster, ClusterError, Ports},
         publish,
     },
 };
@@ -62,7 +62,8 @@ impl Sandbox {
         Layout { servers, mirrors, tls, has_publisher }: Layout,
         interrupt: &Interrupt,
     ) -> Result<Self, OpenhandError> {
-        let (dir, ports) = (TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?, Ports::reserve()?);
+        let dir = TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?;
+        let ports = Ports::reserve().map_err(|reason| ClusterError::Port { address: "127.0.0.1".into(), reason })?;
         let (voters, mirrors) = local::loopback_with_mirrors(ports.first(), servers, mirrors)?;
         let mut publishers = publish::loopback(ports.first(), voters.len() + mirrors.len());
         publishers.retain(|_| has_publisher);

@@ -5,7 +5,8 @@
 
 mod ports;
 
-pub use ports::{PEER_PORT_OFFSET, Ports, loopback, loopback_with_mirrors};
+pub use ports::{PEER_PORT_OFFSET, loopback, loopback_with_mirrors};
+pub use troth_server::Ports;
 
 use crate::Interrupt;
 use std::{

@@ -6,7 +6,7 @@ use serde_json::Value as Json;
 use std::{
     fs, future,
     io::{Read, Write},
-    net::{TcpListener, TcpStream, UdpSocket},
+    net::{TcpListener, TcpStream},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     thread,
@@ -18,7 +18,7 @@ use troth_model::{
     Submission, Timestamp, Transaction, system,
 };
 use troth_node::Error as NodeError;
-use troth_server::{Addresses, Error, Plan, Status, found, run};
+use troth_server::{Addresses, Error, Plan, Ports, Status, found, run};
 use troth_verify::TrustAnchor;
 
 /// A network of one server and one member, with the server's ports held.
@@ -28,22 +28,12 @@ struct Fixture {
     peer_port: Option<TcpListener>,
     http_port: Option<TcpListener>,
     _memory: InMemory,
-    _claims: [UdpSocket; 2],
+    ports: Ports,
 }
 
 fn plan(servers: &[(&str, &str)]) -> Plan {
     let servers = servers.iter().map(|&(peer, http)| Addresses { peer: peer.into(), http: http.into() }).collect();
     Plan { catalogue: Catalogue::new(system::tables().to_vec()), members: 1, member_name: "member".into(), servers }
-}
-
-/// Below the ports that the system hands out, so that no outgoing connection takes it. The UDP socket of the same
-/// number keeps other tests from choosing it while neither the fixture nor its server listens there.
-fn free_port() -> (TcpListener, UdpSocket) {
-    let bind = |_| {
-        let claim = UdpSocket::bind(("127.0.0.1", rand::random_range(2000..7000))).ok()?;
-        Some((TcpListener::bind(claim.local_addr().ok()?).ok()?, claim))
-    };
-    (0..1000).find_map(bind).expect("a free port")
 }
 
 /// Erases a network from the machine's memory when it is dropped.
@@ -57,17 +47,11 @@ impl Drop for InMemory {
 
 impl Fixture {
     fn new() -> Self {
-        let (dir, (peer, peer_claim), (http, http_claim)) = (tempfile::tempdir().unwrap(), free_port(), free_port());
+        let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::reserve().unwrap());
+        let [peer, http] = [50, 0].map(|offset| TcpListener::bind(("127.0.0.1", ports.first() + offset)).unwrap());
         let addresses = [&peer, &http].map(|port| port.local_addr().unwrap().to_string());
         let network = found(dir.path(), plan(&[(&addresses[0], &addresses[1])]), |_| Ok::<_, Error>(())).unwrap();
-        Self {
-            _memory: InMemory(network.id),
-            dir,
-            network,
-            peer_port: Some(peer),
-            http_port: Some(http),
-            _claims: [peer_claim, http_claim],
-        }
+        Self { _memory: InMemory(network.id), dir, network, peer_port: Some(peer), http_port: Some(http), ports }
     }
 
     fn server(&self) -> PathBuf {
@@ -196,6 +180,19 @@ fn a_server_may_be_stopped_while_it_starts_and_leaves_its_ports_free() {
         run(&fixture.server(), future::ready(())).unwrap();
     }
     fixture.while_running(|| ());
+}
+
+#[test]
+fn a_server_listens_only_on_reserved_ports() {
+    let fixture = Fixture::new();
+    let settings = fs::read_to_string(fixture.server().join("settings.toml")).unwrap();
+    let listening =
+        settings.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.split_once("_listen = "));
+    let port = |(_, address): (_, &str)| address.trim_matches('"').rsplit(':').next().unwrap().parse::<u16>().unwrap();
+    let (ports, first) = (Vec::from_iter(listening.map(port)), fixture.ports.first());
+    assert_eq!(ports.len(), 3, "{settings}");
+    assert!(ports.iter().all(|port| (first..first + Ports::COUNT - 1).contains(port)), "{ports:?}");
+    assert_ne!(Ports::reserve().unwrap().first(), first);
 }
 
 #[test]

@@ -6,7 +6,6 @@ import json
 import os
 import re
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
@@ -20,6 +19,9 @@ import psycopg
 
 ROOT = Path(__file__).resolve().parents[4]
 sys.path.append(str(ROOT / "promise-check"))  # For `wire`, which speaks the protocol.
+sys.path.append(str(ROOT / "scripts"))
+from ports import reserve_ports
+
 TROTH = os.path.abspath(os.environ.get("TROTH", ROOT / "target/debug/troth"))
 # No verdict depends on this. It only ends a wait for something that will never come.
 PATIENCE_S = 240
@@ -48,22 +50,6 @@ def until(check: Callable[[], Any], what: str) -> Any:
             raise TimeoutError(f"waited in vain until {what}")
         time.sleep(0.1)
     return found
-
-
-def reserve_ports() -> tuple[int, socket.socket]:
-    """As the Rust tests do: whoever listens on the last of a hundred ports has them all."""
-    for first in range(24_000, 32_000, 100):
-        try:
-            last = socket.create_server(("127.0.0.1", first + 99))
-        except OSError:
-            continue
-        try:
-            for port in range(first, first + 99):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first, last
-        except OSError:
-            last.close()
-    raise OSError("no hundred ports are free")
 
 
 def fetch(port: int, path: str, body: bytes | None = None) -> tuple[int, bytes]:

@@ -14,7 +14,7 @@ use serde_json::json;
 use std::{
     collections::HashMap,
     env, fs,
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     process::{Child, Command as Program},
     sync::{Arc, Mutex},
     thread,
@@ -22,6 +22,7 @@ use std::{
 };
 use troth_client::{LightClient, Limits, Selected, Servers};
 use troth_model::{Cache, Datum, Freshness, Header, Height, Network, Nonce, Request};
+use troth_server::Ports;
 use troth_sql::Command;
 
 const COUNT: &str = "SELECT count(*) FROM entries";
@@ -81,6 +82,7 @@ async fn select(light_client: &LightClient, sql: &str) -> Selected {
 pub struct Nginx {
     process: Child,
     pub url: String,
+    _ports: Ports,
 }
 
 impl Nginx {
@@ -89,7 +91,8 @@ impl Nginx {
     }
 
     pub fn start_with(site: &Site, origin: &str, change: impl FnOnce(String) -> String) -> Self {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let ports = Ports::reserve().unwrap();
+        let address = format!("127.0.0.1:{}", ports.first());
         let configuration = include_str!("../../../../examples/nginx.conf")
             .replace("127.0.0.1:7400", origin.trim_start_matches("http://"))
             .replace("127.0.0.1:7600", &address)
@@ -102,7 +105,11 @@ impl Nginx {
         if geteuid().is_root() {
             nginx.args(["-g", "user root;"]);
         }
-        let nginx = Self { process: nginx.spawn().expect("this test needs nginx"), url: format!("http://{address}") };
+        let nginx = Self {
+            process: nginx.spawn().expect("this test needs nginx"),
+            url: format!("http://{address}"),
+            _ports: ports,
+        };
         until("nginx listens", || TcpStream::connect(&address).is_ok());
         nginx
     }

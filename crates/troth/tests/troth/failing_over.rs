@@ -5,8 +5,8 @@ use rustix::process::Signal;
 use std::{
     io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
-    sync::{Arc, Mutex},
-    time::Duration,
+    sync::{Arc, Mutex, mpsc},
+    time::{Duration, Instant},
 };
 use tokio::runtime::Runtime;
 use troth_client::{LightClient, Limits, Outcome, Servers, Sighting};
@@ -80,11 +80,20 @@ fn an_installed_client_whose_reply_is_late_fetches_the_file_and_leaves_the_serve
     let mut network = Network { checked: None, ..site.network() };
     let limits = Limits { timeout: Duration::from_secs(60), patience: Duration::from_millis(450), ..Limits::default() };
     let calls_in_time = |network: &Network| {
-        let (client, called) = watched(network, limits);
+        let (calls, called) = mpsc::channel();
+        let servers = Servers::new(network).unwrap().watched(move |sighting| {
+            if let Sighting::Called { .. } = sighting {
+                _ = calls.send(Instant::now());
+            }
+        });
+        let (client, runtime) = (LightClient::new(&servers, limits), Runtime::new().unwrap());
         client.suggest(2);
-        let ask = async { tokio::time::timeout(Duration::from_millis(1450), client.header(Height(0))).await };
-        Runtime::new().unwrap().block_on(ask).unwrap_err();
-        called.lock().unwrap().len()
+        let deadline = Instant::now() + Duration::from_millis(1450);
+        runtime
+            .block_on(async { tokio::time::timeout_at(deadline.into(), client.header(Height(0))).await })
+            .unwrap_err();
+        // A thread that wakes late lets the client make a call that was due only after the deadline.
+        called.try_iter().filter(|&at| at < deadline).count()
     };
     // The publisher goes on seeing the real servers, and this client sees only addresses that are silent.
     let (mut file, silent) = (site.network(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
