@@ -56,6 +56,25 @@ need_linters() {
     die "The checks need rustfmt and clippy. Install them the way you installed Rust, then run this again."
 }
 
+# Sets LLVM_PROFDATA. Only the version of the compiler's own LLVM reads what its counters write.
+need_llvm_profdata() {
+  local version own rustups
+  version=$(rustc -vV | sed -n 's/^LLVM version: //p')
+  own=${XDG_CACHE_HOME:-$HOME/.cache}/troth/llvm-tools-$version
+  rustups=$(rustc --print sysroot)/lib/rustlib/$(rustc --print host-tuple)/bin/llvm-profdata
+  find_profdata() {
+    for LLVM_PROFDATA in "${LLVM_PROFDATA:-}" "$rustups" "$own/bin/llvm-profdata" "llvm-profdata-${version%%.*}" llvm-profdata; do
+      [[ $("$LLVM_PROFDATA" merge --version 2>/dev/null) == *"version ${version%%.*}."* ]] && return
+    done
+    return 1
+  }
+  find_profdata && return
+  say "Installing llvm-profdata $version"
+  have micromamba && micromamba create --quiet --yes --prefix "$own" --channel conda-forge "llvm-tools=$version" && find_profdata && return
+  have rustup && rustup component add llvm-tools && find_profdata ||
+    die "This needs llvm-profdata of LLVM $version. Name it in LLVM_PROFDATA, then run this again."
+}
+
 need_python() {
   python3 -c 'import asyncio, ctypes, sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null && return
   say "Installing Python"
