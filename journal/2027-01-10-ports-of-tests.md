@@ -39,3 +39,11 @@ Programs outside the tests need not keep the rule. A search for fixed names of f
 
 A test in `failing_over.rs` counted a client's calls until a timer of 1,450 ms fired, and the next call was due at 1,500 ms. A thread that woke 50 ms late would have counted it. We found this by reading.
 The test now notes when each call was made, and counts those before the same deadline. It still needs a file to be fetched within a second, so its module has joined the profile `timed`.
+
+We then repeated 141 tests of Rust, the expected failures and the newest tests of the browser, at a load average of about 200 on 32 cores. Three failed once each:
+
+| Test | What happened | What changed |
+|---|---|---|
+| The app's `halt.test.ts` | 11 s after two servers were sent `SIGSTOP`, a phone still took a header for under 10 s old. We suspect that they ran on until the signalled thread had a core, but have not shown it. | The harness returns only once the process has stopped. |
+| `a_replica_that_is_killed_at_random_under_writes_...` | The chain stood still for 18 s, so a write's outcome was unknown. | It has joined the profile `timed`. |
+| `a_new_client_of_a_local_cluster_calls_one_server_...` | After the dead server's removal, visits never came back to one call. **The cause is not known.** Its notice is 20 s, and a publisher whose check has run out waits for every address, which may be the reason. | It has joined the profile `timed`, which mends nothing if the fault is the publisher's. |

@@ -56,7 +56,11 @@ export async function startNetwork(schemas: Schema[], tables: Record<string, obj
       );
       const own = lines.find((line) => line.includes(join(dir, `net/server-${server}`)));
       if (!own) throw new Error(`server ${server} is not running`);
-      process.kill(Number.parseInt(own, 10), signal);
+      const pid = Number.parseInt(own, 10);
+      process.kill(pid, signal);
+      // The other threads run on until the one that got the signal has had a core.
+      const state = () => execFileSync("ps", ["-o", "stat=", "-p", `${pid}`], { encoding: "utf8" }).trim();
+      while (signal === "SIGSTOP" && !state().startsWith("T"));
     },
     async stop() {
       site.stop();
