@@ -426,14 +426,14 @@ impl EpochRun {
         let backlog_notes = channels.take(Channel::BacklogNotes);
         let signing = runtime.child("backlog_notes").spawn(|runtime| note_exchange.run(runtime, backlog_notes));
         // These five block, so each has a thread to itself and none holds up the engine.
-        let thread = |name| runtime.child(name).dedicated();
+        let thread = |name| runtime.thread(name);
         let executor = thread("executor").spawn(|runtime| executor.run(runtime, final_blocks));
         let header_signatures = channels.take(Channel::HeaderSignatures);
         let certifier = thread("certifier")
             .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
         let checkpointer = thread("saver").spawn(|runtime| checkpointer.run(runtime));
         let proposes_soon = proposes_soon(consensus_context, gossip.mempool.clone(), runtime.child("proposals"));
-        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard, proposes_soon));
+        let listening = thread("gossip").spawn(|runtime| gossip.listen(runtime, unchecked, heard, proposes_soon));
         let stamps = channels.take(Channel::Stamps);
         let stamping = thread("timekeeper")
             .spawn(async move |runtime| timekeeper.run(runtime, &mut *wishes.lock().await, stamps).await);

@@ -49,6 +49,9 @@ pub trait Machine: Send + Sync + 'static {
     /// A real clock has run during that call, so the answer is zero. A simulated clock has stood still.
     fn execution_delay(&self, work: u64) -> Duration;
 
+    /// Tells the system's tools what the calling thread does. All simulated tasks share one thread.
+    fn name_thread(&self, _name: &str) {}
+
     /// Holds the block log and the engine's other journals.
     fn disk(&self) -> &Self::Disk;
 
@@ -127,6 +130,8 @@ pub struct Context<E, M> {
     origin: StepOrigin,
     /// Each task of an epoch holds a sender until it has ended.
     tasks: Option<mpsc::WeakSender<()>>,
+    /// Set if the task that it spawns has a thread to itself.
+    thread_name: Option<&'static str>,
 }
 
 /// The tasks that were spawned from one epoch's context.
@@ -144,7 +149,13 @@ impl EpochTasks {
 impl<E: Engine, M: Machine> Context<E, M> {
     pub fn new(engine: E, machine: M, log_failure: LogFailure) -> Self {
         let (machine, origin) = (Arc::new(machine), StepOrigin::default());
-        Self { engine, machine, log_failure, reads_log: false, dilation: None, wal: None, origin, tasks: None }
+        let (tasks, thread_name) = (None, None);
+        Self { engine, machine, log_failure, reads_log: false, dilation: None, wal: None, origin, tasks, thread_name }
+    }
+
+    /// A child whose task may block, since it gets a thread of this name to itself.
+    pub(crate) fn thread(&self, name: &'static str) -> Self {
+        Self { thread_name: Some(name), ..self.child(name).dedicated() }
     }
 
     /// A child for the parts of one epoch. It reads and writes the vote record in the terms of that epoch's engine.
@@ -322,6 +333,7 @@ impl<E: Engine, M: Machine> Supervisor for Context<E, M> {
             wal: self.wal.clone(),
             origin: self.origin,
             tasks: self.tasks.clone(),
+            thread_name: None,
         }
     }
 
@@ -345,15 +357,28 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { engine, machine, log_failure, reads_log, dilation, wal, origin, tasks } = self;
+        let Self { engine, machine, log_failure, reads_log, dilation, wal, origin, tasks, thread_name } = self;
         let running = tasks.as_ref().and_then(mpsc::WeakSender::upgrade);
         engine.spawn(move |engine| {
-            let context =
-                Self { engine, machine, log_failure: log_failure.clone(), reads_log, dilation, wal, origin, tasks };
+            let naming = thread_name.map(|name| (machine.clone(), name));
+            let context = Self {
+                engine,
+                machine,
+                log_failure: log_failure.clone(),
+                reads_log,
+                dilation,
+                wal,
+                origin,
+                tasks,
+                thread_name: None,
+            };
             let task = Box::pin(task(context));
             // A tuple drops its fields in order, so the task's files are closed before it counts as ended.
             let mut held = (task, running);
             async move {
+                if let Some((machine, name)) = naming {
+                    machine.name_thread(name);
+                }
                 let held = &mut held;
                 let task = &mut held.0;
                 if reads_log { log_failure.catch_damage(task).await } else { task.await }

@@ -104,6 +104,13 @@ impl Machine for RealMachine {
         Duration::ZERO
     }
 
+    #[cfg(target_os = "linux")]
+    fn name_thread(&self, name: &str) {
+        if let Ok(name) = std::ffi::CString::new(name) {
+            let _ = rustix::thread::set_name(&name); // It does the same work under any name.
+        }
+    }
+
     fn disk(&self) -> &engine::Context {
         &self.disk
     }

@@ -124,6 +124,8 @@ mod surrounded;
 mod sync_anchor;
 mod sync_liars;
 mod sync_resumption;
+#[cfg(target_os = "linux")]
+mod threads;
 mod tls;
 mod transactions;
 mod versions;
