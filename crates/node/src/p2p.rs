@@ -9,7 +9,7 @@ mod router;
 mod tagged;
 
 use commonware_p2p::{BlockedSubscription, Receiver, Recipients, Sender};
-use commonware_runtime::Clock;
+use commonware_runtime::{Clock, Spawner, Supervisor};
 use futures::future;
 use rand::Rng;
 use std::{collections::BTreeMap, sync::Arc};
@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use troth_model::{EpochProof, Genesis};
 
 use crate::{
-    Error, PeerKey, Runtime, Status,
+    Context, Engine, Error, Machine, PeerKey, Status,
     block::Chain,
     routes::{self, Routes},
 };
@@ -62,8 +62,8 @@ struct RouterTask<S> {
 
 /// Returns channels that route around missing links, and that bound the bytes which each peer can make this server hold.
 /// Their receivers close when the network ends, and so end the parts that read them.
-pub fn start<T: Runtime, S: Sender<PublicKey = PeerKey>, R: Receiver<PublicKey = PeerKey>>(
-    mut runtime: T,
+pub fn start<S: Sender<PublicKey = PeerKey>, R: Receiver<PublicKey = PeerKey>>(
+    mut runtime: Context<impl Engine, impl Machine>,
     channels: PerChannel<(S, R)>,
     config: Config,
 ) -> PerChannel<(RoutedSender<BoundedSender<S>>, BoundedReceiver)> {
@@ -103,7 +103,8 @@ pub fn start<T: Runtime, S: Sender<PublicKey = PeerKey>, R: Receiver<PublicKey =
         status,
     };
     runtime.child("inbound").spawn(|_| future::join_all(drains));
-    runtime.child("router").spawn(|runtime| task.run(runtime));
+    // A faulty peer can have it check thousands of signatures a second, which must not hold up the votes of direct links.
+    runtime.thread("router").spawn(|runtime| task.run(runtime));
     channels
 }
 

@@ -26,8 +26,9 @@ use crate::{
         supervisor::STOP_WAIT,
     },
     membership::roster::Roster,
+    memory,
     p2p::{handshake, machine, peers},
-    settings::Settings,
+    settings::{Settings, address::servers_here},
     transport::tls,
     vote_record::VoteRecordFolder,
 };
@@ -93,7 +94,9 @@ impl Platform for Native<'_> {
     fn vote(&self, validator: Validator, interruption: LocalBoxFuture<Result<(), Error>>) -> Result<(), Error> {
         let Validator { server, key, founding, peers, delay } = validator;
         let (settings, voted, log) = (self.settings, self.open_voted()?, self.dir.join(folder::LOG));
+        let cores = memory::cores(settings.limits.memory_bytes, servers_here(&settings.peers));
         let config = engine::Config::new()
+            .with_worker_threads(engine_workers(cores))
             .with_storage_directory(&log)
             .with_read_write_timeout(peers::SILENCE_MAX)
             .with_catch_panics(false);
@@ -170,6 +173,13 @@ impl VoteFolder for VoteRecordFolder {
     fn note_other_history(&mut self) -> io::Result<()> {
         self.note_other_history()
     }
+}
+
+/// The threads that carry the peers' messages and run the engine. Two wake each other for most messages, which nearly doubles
+/// their cost, so only a server with cores to spare gets a second. Whatever takes long must run on neither.
+/// See `journal/2027-01-10-one-worker-for-the-mesh.md`.
+fn engine_workers(cores: usize) -> usize {
+    if cores <= 4 { 1 } else { 2 }
 }
 
 fn taken(setting: &'static str, address: SocketAddr) -> impl FnOnce(io::Error) -> Error {
