@@ -151,7 +151,7 @@ impl Timekeeper {
         })
     }
 
-    /// Blocks its thread while it signs and checks.
+    /// It shares a thread with the mesh and the engine, so it must never wait for a disk or a busy lock.
     pub async fn run(
         mut self,
         clock: impl WallClock,

@@ -175,8 +175,8 @@ impl VoteFolder for VoteRecordFolder {
     }
 }
 
-/// The threads that carry the peers' messages and run the engine. Two wake each other for most messages, which nearly doubles
-/// their cost, so only a server with cores to spare gets a second. Whatever takes long must run on neither.
+/// The threads that carry the peers' messages and run the engine. Two wake each other for most messages, so only a server
+/// with cores to spare gets a second. Whatever takes long must run on another thread.
 /// See `journal/2027-01-10-one-worker-for-the-mesh.md`.
 fn engine_workers(cores: usize) -> usize {
     if cores <= 4 { 1 } else { 2 }

@@ -11,8 +11,6 @@ fn each_part_that_has_a_thread_to_itself_gives_that_its_name() {
         let threads = fs::read_dir(format!("/proc/{}/task", site.pid(0))).unwrap().flatten();
         let names =
             BTreeSet::from_iter(threads.filter_map(|thread| fs::read_to_string(thread.path().join("comm")).ok()));
-        ["executor", "certifier", "saver", "gossip", "timekeeper"]
-            .iter()
-            .all(|name| names.contains(&format!("{name}\n")))
+        ["executor", "certifier", "saver", "gossip", "router"].iter().all(|name| names.contains(&format!("{name}\n")))
     });
 }
