@@ -425,11 +425,6 @@ impl EpochRun {
         let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
         let backlog_notes = channels.take(Channel::BacklogNotes);
         let signing = runtime.child("backlog_notes").spawn(|runtime| note_exchange.run(runtime, backlog_notes));
-        // Half of the mesh's messages are for the timekeeper. It takes less time over one than waking another thread does.
-        let stamps = channels.take(Channel::Stamps);
-        let stamping = runtime
-            .child("timekeeper")
-            .spawn(async move |runtime| timekeeper.run(runtime, &mut *wishes.lock().await, stamps).await);
         // These four block, so each has a thread to itself and none holds up the engine.
         let thread = |name| runtime.thread(name);
         let executor = thread("executor").spawn(|runtime| executor.run(runtime, final_blocks));
@@ -439,6 +434,11 @@ impl EpochRun {
         let checkpointer = thread("saver").spawn(|runtime| checkpointer.run(runtime));
         let proposes_soon = proposes_soon(consensus_context, gossip.mempool.clone(), runtime.child("proposals"));
         let listening = thread("gossip").spawn(|runtime| gossip.listen(runtime, unchecked, heard, proposes_soon));
+        // Half of the mesh's messages are for the timekeeper. It takes less time over one than waking another thread does.
+        let stamps = channels.take(Channel::Stamps);
+        let stamping = runtime
+            .child("timekeeper")
+            .spawn(async move |runtime| timekeeper.run(runtime, &mut *wishes.lock().await, stamps).await);
         self.announce(&runtime);
 
         // A failing executor or checkpointer drops its blocks' acknowledgements, which ends the log before it can say why.
