@@ -131,8 +131,9 @@ impl Machine for RealMachine {
         self.voted.lock().awaited().exceptions()
     }
 
+    /// It reads a note in the user's home, whose disk may be slow.
     fn has_later_start(&self) -> bool {
-        self.voted.lock().has_later_start()
+        tokio::task::block_in_place(|| self.voted.lock().has_later_start())
     }
 
     fn record_vote(&self, vote: Step) -> io::Result<()> {
