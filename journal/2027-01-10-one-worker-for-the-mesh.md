@@ -60,6 +60,11 @@ Whole networks with one worker and with two had the same waits on the quiet mach
 The worker still decodes gossip and fetched blocks, so a block of 2 MB delays stamps by some milliseconds. They crossed the workers before too.
 It also waits if one task reads the vote record while another syncs it, which happens only while a validator abstains or starts.
 
+An independent review found two more costs:
+
+- The fence read a file on the worker before each signature. That read now hands the worker's tasks to another thread, eight times a second. The figures above do not include this.
+- A stranger now sets some of the worker's load, since each nonce is hashed and granted there, up to 4,096 in one step. Only the serving threads bound that rate. The reviewer estimated a third of the worker, and no flood was measured.
+
 ## What was ruled out
 
 - **The curve library's code for AVX-512** is now worth more than it was. On an EPYC that has it, a signature took 26 µs against 40 alone, and 6.8 against 8.7 in a batch of 417 (*measured* on one core at the same time; a third run was 45% slower for both).
