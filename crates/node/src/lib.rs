@@ -14,6 +14,7 @@
 //! [`Links`] and a store, so the same code runs in a deterministic simulation. `troth-server` gives it real ones,
 //! and `troth-sim` simulated ones.
 
+pub mod allocator;
 mod anchor;
 pub mod announcer;
 pub mod block;
