@@ -237,7 +237,7 @@ impl Database {
         let Checkpoint { state, header, made_bytes } = checkpoint;
         assert!(made_bytes >= self.progress().saved_bytes, "states are saved in order");
         // They may hold extents that this save could otherwise free.
-        drop(self.take_retired());
+        self.take_retired().into_iter().for_each(Root::free);
         writer.save(&state, header.as_ref(), certificate)?;
         let scrub_delay = self.progress().scrub_delay;
         if let Some((header, delay)) = header.as_ref().zip(scrub_delay) {

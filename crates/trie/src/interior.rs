@@ -1,6 +1,7 @@
 //! The top of a trie, down to its segments. It is copied on write, and its cold [pages](page) are kept on disk.
 
 mod build;
+mod free;
 mod page;
 mod paths;
 

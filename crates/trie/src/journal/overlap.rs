@@ -44,10 +44,14 @@ impl NewImages<'_> {
         work: impl FnOnce() -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let free = || {
-            drop(roots);
+            roots.into_iter().for_each(Root::free);
             Ok(())
         };
-        self.overlap(free, work)
+        if self.is_small() { work().and_then(|()| free()) } else { self.overlap(free, work) }
+    }
+
+    fn is_small(&self) -> bool {
+        self.segments.len() < OVERLAPPED_IMAGES_MIN
     }
 
     /// `help` is left out if the save is small, or the system has no thread to spare.
@@ -56,7 +60,7 @@ impl NewImages<'_> {
         help: impl FnOnce() -> Result<(), StoreError> + Send,
         work: impl FnOnce() -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        if self.segments.len() < OVERLAPPED_IMAGES_MIN {
+        if self.is_small() {
             return work();
         }
         thread::scope(|scope| {
