@@ -7,6 +7,7 @@ use super::{
     claims::Foreseen,
     foresight::Foresight,
     routes_ahead::{HeldBytes, RouteBatch},
+    rows_ahead::{BegunGroups, FoundRow, Purpose, RowsAhead},
     tables::pinned_primary_key,
     work,
 };
@@ -18,7 +19,7 @@ use std::{
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
-use troth_model::{Cell, Era, SignedTransaction, Statement, TableId, Transaction, Value, row::Cells};
+use troth_model::{Cell, SignedTransaction, Statement, TableId, Transaction, Value, row::Cells};
 use troth_trie::StoreError;
 
 /// What a row that is read ahead is reckoned to cost.
@@ -38,6 +39,7 @@ pub struct Lookout<'a> {
     parent: &'a State,
     foresight: Foresight<'a>,
     held_bytes: HeldBytes,
+    begun_groups: BegunGroups,
     /// What the transactions that were read ahead so far are reckoned to cost.
     reckoned_work: u64,
 }
@@ -63,10 +65,18 @@ struct Part<'a> {
 struct Batch {
     parts: Range<usize>,
     /// The thread that runs the statements takes it out.
-    prepared: OnceLock<Mutex<Option<Prepared>>>,
+    prepared: OnceLock<Slot>,
 }
 
-type Prepared = Result<(Foreseen, RouteBatch), StoreError>;
+type Slot = Mutex<Option<Result<Prepared, StoreError>>>;
+
+/// What has been worked out for a batch, all of it from the parent state.
+pub struct Prepared {
+    pub foreseen: Foreseen,
+    pub routes: RouteBatch,
+    /// The rows of views.
+    pub groups: Vec<FoundRow>,
+}
 
 /// A row that a transaction inserts into a table that exists. Nothing else about it has been checked.
 pub struct NewRow<'a> {
@@ -85,6 +95,7 @@ impl<'a> Lookout<'a> {
             parent,
             foresight: Foresight::new(parent, least_work),
             held_bytes: HeldBytes::default(),
+            begun_groups: BegunGroups::default(),
             reckoned_work: 0,
         }
     }
@@ -143,55 +154,45 @@ impl ReadAhead<'_> {
         self.batches.get(self.next_batch.fetch_add(1, Relaxed)).map(|batch| self.prepared(batch)).is_some()
     }
 
-    /// Returns the groups that were added up for this batch, and its routes. While another thread prepares it, this one
-    /// prepares later ones.
-    pub fn take(&self, batch: usize) -> Prepared {
+    /// While another thread prepares this batch, this one prepares later ones.
+    pub fn take(&self, batch: usize) -> Result<Prepared, StoreError> {
         let batch = &self.batches[batch];
         while batch.prepared.get().is_none() && self.prepare_next() {}
         self.prepared(batch).lock().expect("no holder panics").take().expect("each batch is taken once")
     }
 
-    fn prepared<'b>(&self, batch: &'b Batch) -> &'b Mutex<Option<Prepared>> {
+    fn prepared<'b>(&self, batch: &'b Batch) -> &'b Slot {
         batch.prepared.get_or_init(|| Some(self.prepare(&self.parts[batch.parts.clone()])).into())
     }
 
-    fn prepare(&self, parts: &[Part]) -> Prepared {
-        let Lookout { parent, foresight, held_bytes, .. } = self.lookout;
+    fn prepare(&self, parts: &[Part]) -> Result<Prepared, StoreError> {
+        let Lookout { parent, foresight, held_bytes, begun_groups, .. } = self.lookout;
         let mut rows = Vec::with_capacity(parts.iter().map(|part| part.rows.len()).sum());
         rows.extend(parts.iter().flat_map(|part| part.new_rows(parent)));
         let routes = RouteBatch::find(parent, &rows, held_bytes);
 
-        let (schema, mut reading) = (&parent.0.schema, Vec::new());
-        let (mut first_row, mut key) = (0, Vec::new());
-        let mut start_reading = |reading: &mut Vec<_>, trie: usize, like: &[Cell]| {
-            key.clear();
-            schema.shapes[trie].key.write(like, Era::Live, &mut key);
-            parent.start_reading(trie, &key).map(|is_read| reading.extend(is_read.then(|| (trie, key.clone()))))
-        };
+        let mut ahead = RowsAhead::new(parent, begun_groups, UNPAID_ROWS_MAX * parts.len());
+        let mut first_row = 0;
         for part in parts {
-            let (own_rows, most) = (first_row..first_row + part.rows.len(), reading.len() + UNPAID_ROWS_MAX);
+            let own_rows = first_row..first_row + part.rows.len();
             first_row = own_rows.end;
             // An insert looks its key up too, and a filter lets a few of those through to the disk.
-            let doubtful = own_rows.clone().filter(|&row| !routes.is_free(row));
-            let inserted = doubtful.map(|row| (rows[row].table, rows[row].cells.clone()));
+            let doubtful = own_rows.filter(|&row| !routes.is_free(row));
+            let inserted = doubtful.map(|row| (rows[row].table, rows[row].cells.clone(), Purpose::Read));
             let replaced = (part.rows.start == 0).then(|| replaced(parent, part.transaction)).into_iter().flatten();
-            for (table, like) in replaced.chain(inserted).take(UNPAID_ROWS_MAX) {
-                start_reading(&mut reading, schema.primary(table), &like)?;
-            }
-            // It also replaces a group in each view. The look-up and the change then share one read, which needs no hashing.
-            for row in own_rows.filter(|&row| routes.is_routed(row)).map(|row| &rows[row]) {
-                for (trie, view) in schema.views(row.table) {
-                    if reading.len() < most
-                        && let Some(group) = &view.group_of(&row.cells)
-                    {
-                        start_reading(&mut reading, *trie, group)?;
-                    }
-                }
+            let replaced = replaced.map(|(table, like)| {
+                let has_views = !parent.0.schema.views(table).is_empty();
+                (table, like, if has_views { Purpose::FindGroups } else { Purpose::Read })
+            });
+            for (table, like, purpose) in replaced.chain(inserted).take(UNPAID_ROWS_MAX) {
+                ahead.start_row(table, &like, purpose)?;
             }
         }
+        for (_, row) in rows.iter().enumerate().filter(|&(n, _)| routes.is_routed(n)) {
+            ahead.start_groups(row.table, &row.cells)?;
+        }
         let foreseen = foresight.add_up(rows.iter().map(|row| (row.table, &row.cells[..])));
-        reading.iter().try_for_each(|(trie, key)| parent.read_ahead(*trie, key))?;
-        Ok((foreseen, routes))
+        Ok(Prepared { foreseen, routes, groups: ahead.finish()? })
     }
 }
 
