@@ -171,10 +171,10 @@ impl Forecast {
             self.regroup(&path[..still_heavy], &mut effort);
         } else {
             let regroups = segment.weight < COMB_WEIGHT || effort.split_pages.is_some();
-            // Both of these look at the nodes around the path, unless an earlier change has. With no path they do nothing.
+            // Both of these look at the nodes around the path, unless the route tells enough. With no path they do nothing.
             if let Some(route) = route
                 && (route.new_link().is_some_and(|link| !self.new_links.contains(&link))
-                    || regroups && route.steps().next().is_some_and(|last| !self.regrouped.contains(&last.id)))
+                    || regroups && !self.try_regroup_by(route))
             {
                 root.descend_past(access, &pins, key, |step| path.push(step))?;
             }

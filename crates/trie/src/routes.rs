@@ -41,6 +41,9 @@ struct Key {
 pub(crate) struct Step {
     pub id: NodeId,
     pub seal_bytes: u32,
+    /// Whether either of its children is a segment, and whether either is a comb.
+    pub has_segment: bool,
+    pub has_comb: bool,
     prefix_bits: u16,
     parent: Option<u32>,
 }
@@ -124,7 +127,10 @@ impl Routes {
                         let (label, step) = (branch.label(), self.steps.len() as u32);
                         let seal_bytes = label.seal.len() as u32;
                         let (id, prefix_bits) = (label.id(), label.prefix_bits as u16);
-                        self.steps.push(Step { id, seal_bytes, prefix_bits, parent: parent.map(|(_, step)| step) });
+                        let has_segment = branch.iter().any(|child| matches!(child, Tree::Segment(_)));
+                        let has_comb = branch.iter().any(|child| matches!(child, Tree::Comb(_)));
+                        let parent = parent.map(|(_, step)| step);
+                        self.steps.push(Step { id, seal_bytes, has_segment, has_comb, prefix_bits, parent });
                         let goes_left = |&number: &usize| !bits::is_set(self.key(number), label.prefix_bits);
                         let middle = places.start + partition(&mut numbers[places.clone()], goes_left);
                         for (child, places) in branch.iter().zip([places.start..middle, middle..places.end]) {

@@ -5,6 +5,7 @@
 
 use super::{Effort, Forecast};
 use crate::{
+    Route,
     comb::{COMB_WEIGHT, Comb, LINKS_MIN},
     interior::Tree,
     rule::SEGMENT_WEIGHT,
@@ -81,6 +82,21 @@ impl Forecast {
                 }
             }
         }
+    }
+
+    /// Does what [`Self::regroup`] would, and returns true, if the route shows that the run of links has no comb. Otherwise it
+    /// changes nothing.
+    pub(super) fn try_regroup_by(&mut self, route: Route) -> bool {
+        let run = || route.steps().take_while(|step| step.has_segment);
+        if route.steps().next().is_none_or(|last| self.regrouped.contains(&last.id)) {
+            return true;
+        }
+        // A branch that deletes have made light would continue the run.
+        if !self.light_branches.is_empty() || run().any(|step| step.has_comb) {
+            return false;
+        }
+        run().all(|step| self.regrouped.insert(step.id));
+        true
     }
 }
 
