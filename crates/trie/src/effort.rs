@@ -102,6 +102,11 @@ struct Changed {
 }
 
 impl Forecast {
+    /// How many segments the changes reach.
+    pub fn segments(&self) -> usize {
+        self.changed.len()
+    }
+
     pub fn change(
         &mut self,
         access: Access,
