@@ -32,8 +32,9 @@ const URGENT_LAG: Duration = Duration::from_secs(10);
 /// A block of over this size, which is twice the peak's, always gets all threads. See `journal/2027-01-08-two-threads-for-a-usual-block.md`.
 const NARROW_BLOCK_BYTES_MAX: usize = 512 << 10;
 /// Each further thread costs CPU, so a block gets the fewest of one, two and all that will take no longer than this. They take
-/// longer when they wait for the disk or for a core. See `journal/2027-01-08-warmer-memory-for-a-row.md`.
-const BLOCK_TIME_MAX: Duration = Duration::from_millis(120);
+/// longer when they wait for the disk or for a core. It is a third of the time between blocks, so a server has all its threads
+/// long before it lags. See `journal/2027-01-10-blocks-wait-for-memory.md`.
+const BLOCK_TIME_MAX: Duration = Duration::from_millis(80);
 /// A longer transaction is not decoded to see whether it is a step of a job.
 const STEP_BYTES_MAX: usize = 136;
 
@@ -104,8 +105,8 @@ impl Width {
     fn speedup(self) -> f64 {
         match self {
             Self::One => 1.0,
-            Self::Two => 1.5,
-            Self::All => 2.0,
+            Self::Two => 1.7,
+            Self::All => 2.4,
         }
     }
 }
@@ -183,13 +184,13 @@ fn a_block_gets_the_fewest_threads_that_the_last_block_shows_to_be_quick() {
     let mut priority = Priority::default();
     assert_eq!(priority.width_for(BYTES), Two);
     for (last, took_ms, next) in [
-        (Two, 60, One),
-        (One, 130, Two),
-        (Two, 100, Two),
-        (Two, 130, All),
-        (All, 100, All),
-        (All, 80, Two),
-        (One, 100, One),
+        (Two, 40, One),
+        (One, 90, Two),
+        (Two, 70, Two),
+        (Two, 90, All),
+        (All, 60, All),
+        (All, 50, Two),
+        (One, 70, One),
     ] {
         priority.note_time(BYTES, last, Duration::from_millis(took_ms));
         assert_eq!(priority.width_for(BYTES), next, "{last:?} took {took_ms} ms");
