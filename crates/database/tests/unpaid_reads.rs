@@ -56,6 +56,14 @@ fn the_disk_is_asked_in_advance_for_the_groups_that_inserts_change_in_a_view() {
     );
 }
 
+#[test]
+fn the_disk_is_asked_in_advance_for_the_groups_that_deletes_change_in_a_view() {
+    every_read_is_announced(
+        "CREATE MATERIALIZED VIEW by_n AS SELECT n, count(*) FROM notes WHERE n IS NOT NULL GROUP BY n",
+        |_| true,
+    );
+}
+
 /// `more_schema` is about the table `notes`, and `deletes` says which transactions of a block delete a row.
 fn every_read_is_announced(more_schema: &str, deletes: fn(i64) -> bool) {
     let member = SecretKey::from_seed([1; 32]);

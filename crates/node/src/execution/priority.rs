@@ -183,15 +183,9 @@ fn a_block_gets_the_fewest_threads_that_the_last_block_shows_to_be_quick() {
     const BYTES: usize = 250_000;
     let mut priority = Priority::default();
     assert_eq!(priority.width_for(BYTES), Two);
-    for (last, took_ms, next) in [
-        (Two, 40, One),
-        (One, 90, Two),
-        (Two, 70, Two),
-        (Two, 90, All),
-        (All, 60, All),
-        (All, 50, Two),
-        (One, 70, One),
-    ] {
+    for (last, took_ms, next) in
+        [(Two, 40, One), (One, 90, Two), (Two, 70, Two), (Two, 90, All), (All, 60, All), (All, 50, Two), (One, 70, One)]
+    {
         priority.note_time(BYTES, last, Duration::from_millis(took_ms));
         assert_eq!(priority.width_for(BYTES), next, "{last:?} took {took_ms} ms");
     }

@@ -89,6 +89,42 @@ fn routes_change_no_effort_and_no_look_up() {
 }
 
 #[test]
+fn a_row_that_was_found_ahead_hides_no_later_change() {
+    let found = AtomicUsize::new(0);
+    for_each_seed(8, |seed| {
+        let mut world = World::new(MemoryBudget::of_cache(1 << 20));
+        let mut writer = Writer::new(seed);
+        let shape = &world.shapes[0];
+        for block in 0..20 {
+            let root = &world.state.roots[0];
+            let mut draft = TrieMut::new(shape, &world.storage, root);
+            let changes = writer.changes(shape, &mut world.state.rows[0]);
+            let find_all = |draft: &mut TrieMut| {
+                for (key, _) in &changes {
+                    let Some(row) = root.find_ahead(shape, &world.storage, key).unwrap() else { continue };
+                    assert_eq!(row, root.find(shape, &world.storage, key).unwrap());
+                    found.fetch_add(row.is_some().into(), Relaxed);
+                    draft.note_found(root, key[..].into(), row);
+                }
+            };
+            find_all(&mut draft);
+            changes.iter().for_each(|(key, row)| draft.set(key, row.clone()));
+            if block % 3 > 0 {
+                draft.apply_waiting().unwrap();
+            }
+            if block % 3 > 1 {
+                find_all(&mut draft);
+            }
+            for (key, _) in &changes {
+                assert_eq!(draft.get(key).unwrap().as_deref(), world.state.rows[0].get(key).map(|row| &row[..]));
+            }
+            world.state.roots[0] = draft.finish().unwrap().0;
+        }
+    });
+    assert!(found.load(Relaxed) > 100, "{found:?}");
+}
+
+#[test]
 fn merging_early_changes_no_effort_and_no_root() {
     let merges = AtomicUsize::new(0);
     for_each_seed(24, |seed| {
