@@ -4,7 +4,7 @@
 //! meanwhile: the block log is durable first, and a restart executes its newest blocks again.
 
 use crate::{
-    Allowance, Executed, State, Transition, execute,
+    Allowance, BatchBlock, Executed, State, Transition, execute,
     loan::{Loan, Meter},
     saved,
 };
@@ -134,12 +134,29 @@ impl Database {
         candidates: &[SignedTransaction],
         allowance: &Allowance,
     ) -> Result<Executed, StoreError> {
+        execute::block(parent, parent_header, time, candidates, allowance, transition, self.resources(parent, time))
+    }
+
+    /// Guesses the state after several blocks, at less cost than one by one. **Use it only if its root is known to be right.**
+    ///
+    /// It takes the first of the `blocks`, until they have made `new_bytes_max` or one does more than write rows. Each of those
+    /// gets a result, which has the state after the last, and may count less work than the block took by itself.
+    pub fn execute_batch(
+        &self,
+        parent: &State,
+        blocks: &[BatchBlock],
+        new_bytes_max: usize,
+    ) -> Result<Vec<Executed>, StoreError> {
+        let Some(first) = blocks.first() else { return Ok(Vec::new()) };
+        execute::batch::execute(parent, blocks, new_bytes_max, self.resources(parent, first.time))
+    }
+
+    fn resources(&self, parent: &State, time: Timestamp) -> execute::Resources {
         let meter = self.0.loan.as_ref().map_or_else(Meter::default, |loan| {
             let (database, height) = (self.clone(), parent.height().next());
             loan.meter(height, move || database.recall_loan(time))
         });
-        let resources = execute::Resources { meter, retired: self.take_retired() };
-        execute::block(parent, parent_header, time, candidates, allowance, transition, resources)
+        execute::Resources { meter, retired: self.take_retired() }
     }
 
     fn take_retired(&self) -> Vec<Root> {
@@ -167,11 +184,11 @@ impl Database {
         self.progress().usage = writer.journal.usage();
     }
 
-    /// Records that `state` is final. Its parent was the last to be. The header is saved with it, since no log has that.
+    /// Records that `state` is final. Its parent, or that of its batch, was the last to be. The header is saved with it, since no log has that.
     pub fn finalize(&self, state: &State, header: &Header) {
         let mut progress = self.progress();
         progress.header = Some(header.clone());
-        assert_eq!(state.height(), progress.finalized.height().next(), "blocks are finalised in order");
+        assert!(state.height() > progress.finalized.height(), "blocks are finalised in order");
         progress.made_bytes += state.0.new_bytes as u64;
         let parent = std::mem::replace(&mut progress.finalized, state.clone());
         let _unclaimed = std::mem::replace(&mut progress.retired, parent.0.roots.clone());

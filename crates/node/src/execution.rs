@@ -1,30 +1,36 @@
 //! Executes final blocks, one after another, and hands each header to be signed.
 //!
 //! Consensus never waits for this. Nothing is executed before it is final, so there is only ever one newest state.
+//! A server that is far behind executes [batches](Replica::execute_batch) of blocks, and signs only the last header of each.
 
+mod batches;
 mod checkpointer;
 mod headroom;
 mod priority;
 mod replica;
 
+pub use batches::Batches;
 pub use checkpointer::{Savable, Saving, checkpointer};
 pub use headroom::{anonymous_bytes, give_back_all, give_back_at_once, make_headroom, open_database};
 pub use priority::{Lag, Priority};
-pub use replica::{Outcome, Replica};
+pub use replica::{Outcome, Replica, WrongGuess};
 
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::VecDeque,
+    time::{Duration, SystemTime},
+};
 use tokio::sync::mpsc;
 use troth_database::{Checkpoint, Executed, Inadmissible, Standings, State};
 use troth_model::{EpochConfig, Header, Height, Timestamp, TransactionId};
 
 use crate::{
     Error, Position, Runtime, Service,
-    block::Block,
+    block::{Block, encoded_len},
     clock_check::ClockCheck,
     consensus::{Log, VoteTracker},
     mempool::Mempool,
-    ordering::{Delivery, Orderer},
+    ordering::{Delivery, Orderer, QUEUED_BYTES_MAX},
     runtime::{Dilation, elapsed},
 };
 
@@ -77,6 +83,7 @@ pub struct Executor {
     /// Whether it started from a snapshot, and has not caught up since.
     pub is_after_snapshot: bool,
     pub priority: Priority,
+    pub batches: Batches,
 }
 
 impl Executor {
@@ -86,9 +93,12 @@ impl Executor {
         self.hand_over(Vec::new()).await;
         self.note_end();
         self.replay_acknowledged(&runtime).await?;
+        // The deliveries that a batch has looked at.
+        let mut ahead = VecDeque::new();
         loop {
             let update = tokio::select! {
                 biased;
+                update = async { ahead.pop_front() }, if !ahead.is_empty() => update,
                 update = log.recv() => update,
                 () = async { runtime.sleep(LOOK_EVERY).await }, if self.may_be_stuck() || self.may_have_gap() => {
                     if self.clock_check.agreed_time(&runtime).is_some() {
@@ -113,7 +123,8 @@ impl Executor {
                         None => Some(self.log.block(height).await.ok_or_else(lost)?),
                     };
                     if let Some(block) = block {
-                        self.apply(block.inner(), !log.is_empty(), &runtime).await?;
+                        self.try_batch(block.inner(), (&mut log, &mut ahead), &runtime).await?;
+                        self.apply(block.inner(), !log.is_empty() || !ahead.is_empty(), &runtime).await?;
                     }
                     self.saving.then_acknowledge(acknowledgement, &runtime).await;
                     self.is_after_snapshot &= self.is_far_behind() || !self.service.states.has_answered();
@@ -144,7 +155,7 @@ impl Executor {
             self.log.trim(self.saving.saved(), kept);
         }
         if height <= self.replica.header().height {
-            return Ok(()); // It was saved, but the server stopped before the log had noted that.
+            return Ok(()); // A batch has taken it, or it was saved before the log had noted that.
         }
         if self.has_ended() {
             return self.give_back(block);
@@ -154,23 +165,102 @@ impl Executor {
         let began = runtime.current();
         let lag = Lag::of(block.head().time, &self.service.status);
         let execute = || self.replica.execute(block);
-        let Outcome { executed, included } = if self.priority.should_hurry(lag) {
+        let outcome = if self.priority.should_hurry(lag) {
             Priority::hurry(execute)?
         } else {
             // The next block may not wait yet although it is long final, since a replay fetches it from a peer.
             self.priority.run(block, is_next_waiting || !lag.time.is_zero(), execute)?
         };
-        let work = executed.total_work();
+        self.finish(&[block], vec![outcome], began, runtime).await
+    }
+
+    /// Executes `first` and some of the blocks that wait behind it as one batch, if this server is far behind and can check the
+    /// result. Their deliveries stay in the queue.
+    async fn try_batch(
+        &mut self,
+        first: &Block,
+        (log, ahead): (&mut mpsc::UnboundedReceiver<Delivery>, &mut VecDeque<Delivery>),
+        runtime: &impl Runtime,
+    ) -> Result<(), Error> {
+        let (height, executed) = (first.head().height, self.replica.header().height);
+        if height != executed.next() || !self.priority.should_hurry(Lag::of(first.head().time, &self.service.status)) {
+            return Ok(());
+        }
+        let proven = self.service.proven_headers.after(executed, self.batches.blocks_from(height));
+        ahead.extend(std::iter::from_fn(|| log.try_recv().ok()));
+        let waiting = ahead.iter().filter_map(|delivery| match delivery {
+            Delivery::Block { height, held, .. } => Some((*height, held.as_ref().map(|(block, _)| block.clone()))),
+            Delivery::Tip(_) => None,
+        });
+        let bytes_of = |block: &Block| block.transactions().iter().map(encoded_len).sum::<usize>();
+        let (mut later, mut bytes) = (Vec::new(), bytes_of(first));
+        for (height, held) in Vec::from_iter(waiting.take(proven.len().saturating_sub(1))) {
+            if bytes > QUEUED_BYTES_MAX / 2 {
+                break;
+            }
+            let Some(block) = (if held.is_some() { held } else { self.log.block(height).await }) else { break };
+            bytes += bytes_of(block.inner());
+            later.push(block);
+        }
+        if later.is_empty() {
+            return Ok(());
+        }
+        let blocks = Vec::from_iter([first].into_iter().chain(later.iter().map(|block| block.inner())));
+        let began = runtime.current();
+        match Priority::hurry(|| self.replica.execute_batch(&blocks, &proven, self.batches.new_bytes_max)) {
+            Ok(outcomes) if outcomes.is_empty() => {}
+            Ok(outcomes) => {
+                let taken = &blocks[..outcomes.len()];
+                self.batches.note_right(taken.len());
+                taken.iter().for_each(|block| self.clock_check.note_final_block(block.head().time, runtime));
+                proven[..taken.len() - 1].iter().for_each(|header| self.service.status.note_executed(header));
+                self.finish(taken, outcomes, began, runtime).await?;
+            }
+            Err(WrongGuess { blocks }) => {
+                tracing::debug!(%height, blocks, "a batch came to another state, so its blocks are executed one by one");
+                self.batches.note_wrong(height, blocks);
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells the other parts of the `blocks` that have just been executed, and hands the last one's header over.
+    async fn finish(
+        &mut self,
+        blocks: &[&Block],
+        outcomes: Vec<Outcome>,
+        began: SystemTime,
+        runtime: &impl Runtime,
+    ) -> Result<(), Error> {
+        let work = outcomes.iter().map(|outcome| outcome.executed.total_work()).sum();
         let delay = runtime.execution_delay(work);
         if !delay.is_zero() {
             runtime.sleep(delay).await;
         }
-        let left_out = executed.left_out.len();
-        tracing::debug!(%height, transactions = included.len(), left_out, work, took = ?elapsed(runtime, began), "executed");
+        let included = Vec::from_iter(outcomes.iter().flat_map(|outcome| &outcome.included).copied());
+        let left_out: usize = outcomes.iter().map(|outcome| outcome.executed.left_out.len()).sum();
+        let (height, took) = (self.replica.header().height, elapsed(runtime, began));
+        tracing::debug!(%height, blocks = blocks.len(), transactions = included.len(), left_out, work, ?took, "executed");
         self.replica.finalize();
         self.note_end();
 
-        self.orderer.observe(block, &executed);
+        for (block, Outcome { executed, .. }) in blocks.iter().zip(&outcomes) {
+            self.orderer.observe(block, executed);
+            self.return_left_out(block, executed)?;
+        }
+        self.service.states.note_executed(self.replica.header(), self.replica.state());
+        for (block, Outcome { executed, .. }) in blocks.iter().zip(&outcomes) {
+            self.mempool.note_executed(block.head().height, executed.outdates_verdicts);
+            self.evict(executed, block.head().time)?;
+            self.orderer.note_executed(block.head());
+            self.service.feed.push(block);
+        }
+        self.hand_over(included).await;
+        Ok(())
+    }
+
+    fn return_left_out(&self, block: &Block, executed: &Executed) -> Result<(), Error> {
+        let height = block.head().height;
         // The mempool has heard only of the blocks that the log delivered.
         let left_out = if height > self.acknowledged { &executed.left_out[..] } else { &[] };
         let standings = Standings::default();
@@ -185,12 +275,6 @@ impl Executor {
                 self.service.intake.turn_away(transaction.id());
             }
         }
-        self.service.states.note_executed(self.replica.header(), self.replica.state());
-        self.mempool.note_executed(height, executed.outdates_verdicts);
-        self.evict(&executed, block.head().time)?;
-        self.orderer.note_executed(block.head());
-        self.service.feed.push(block);
-        self.hand_over(included).await;
         Ok(())
     }
 

@@ -39,6 +39,7 @@ pub mod mempool;
 pub mod metrics;
 pub mod ordering;
 mod p2p;
+mod proven_headers;
 mod refusal;
 pub mod relay;
 pub mod release;
@@ -70,6 +71,7 @@ pub use last_vote::{Step, VoteRecord};
 #[doc(hidden)]
 pub use p2p::envelope_fuzzing;
 pub use p2p::{Channel, EPOCH_TAG_BYTES, Envelope, Links, PerChannel, epoch_tag, message_bytes_max, split_epoch_tag};
+pub use proven_headers::ProvenHeaders;
 pub use refusal::Refusal;
 pub use relay::whole_proposal;
 pub use runtime::{Context, Engine, LogFailure, Machine, Runtime, now};

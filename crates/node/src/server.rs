@@ -416,6 +416,7 @@ impl EpochRun {
             dilation: consensus_context.dilation.clone(),
             stuck: None,
             priority: Priority::default(),
+            batches: crate::execution::Batches::new(limits.unsaved_bytes),
         };
 
         let (teller, timer) = (gossip.clone(), gossip.clone());

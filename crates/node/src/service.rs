@@ -7,7 +7,7 @@ use troth_model::{Hash, Header, SignedTransaction};
 use troth_trie::StoreError;
 
 use crate::{
-    Intake, States, Status,
+    Intake, ProvenHeaders, States, Status,
     feed::Feed,
     mempool::Mempool,
     states::proof_cache::ProofCache,
@@ -27,6 +27,7 @@ pub struct Service {
     pub readings: Readings,
     pub feed: Arc<Feed>,
     pub veto: SharedVeto,
+    pub proven_headers: ProvenHeaders,
 }
 
 /// The other ends of a service's queues.
@@ -45,7 +46,8 @@ impl Service {
         let states = Arc::new(States::new(status.clone(), proofs, to_supervisor));
         let intake = Arc::new(Intake::new(network, states.clone(), mempool, to_gossip));
         let (feed, veto) = (Arc::new(feed), SharedVeto::default());
-        (Self { states, intake, status, readings, feed, veto }, Inbox { news, wishes, failures })
+        let proven_headers = ProvenHeaders::default();
+        (Self { states, intake, status, readings, feed, veto, proven_headers }, Inbox { news, wishes, failures })
     }
 
     pub fn veto_context(&self) -> VetoContext {

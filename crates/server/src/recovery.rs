@@ -2,6 +2,7 @@
 
 pub mod backup;
 pub mod block_log;
+pub mod header_fetch;
 pub mod old_logs;
 pub mod position;
 pub mod salvage;

@@ -32,9 +32,10 @@ pub struct Generators {
 }
 
 impl Generators {
-    pub fn of_block(catalogue: &Catalogue, parent: &Header) -> Self {
+    /// The ids of a batch's earlier blocks stay, since its parent state lacks them.
+    pub fn begin_block(&mut self, catalogue: &Catalogue, parent: &Header) {
         let has_uuids = catalogue.tables().iter().flat_map(Table::declared).any(|column| column.kind == Type::Uuid);
-        Self { seed: has_uuids.then(|| digest(Domain::Uuid, &wire::encode(parent))), ..Self::default() }
+        self.seed = has_uuids.then(|| digest(Domain::Uuid, &wire::encode(parent)));
     }
 
     pub fn begin(&mut self) {

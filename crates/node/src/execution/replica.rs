@@ -1,8 +1,8 @@
 //! From a final block to a state and its header. Validators and mirrors share this, so they cannot disagree.
 
 use std::time::Instant;
-use troth_database::{Database, Executed, State, Transition};
-use troth_model::{Committee, EpochConfig, Genesis, Header, Height, History, Rules, TransactionId};
+use troth_database::{BatchBlock, Database, Executed, State, Transition};
+use troth_model::{Committee, EpochConfig, Genesis, Hash, Header, Height, History, Rules, TransactionId};
 
 use crate::{
     Error,
@@ -23,6 +23,21 @@ pub struct Outcome {
     pub executed: Executed,
     /// The transactions that got a receipt. Being in a final block does not mean that.
     pub included: Vec<TransactionId>,
+}
+
+/// A batch of so many blocks did not come to the state that a quorum has signed.
+#[derive(Debug)]
+pub struct WrongGuess {
+    pub blocks: usize,
+}
+
+impl Outcome {
+    fn of(block: &Block, executed: Executed) -> Self {
+        let is_included =
+            |&(n, _): &(usize, _)| executed.left_out.binary_search_by_key(&n, |&(place, _)| place).is_err();
+        let included = block.transactions().iter().enumerate().filter(is_included).map(|(_, one)| one.id()).collect();
+        Self { executed, included }
+    }
 }
 
 impl Replica {
@@ -69,24 +84,45 @@ impl Replica {
             Some(next) => next.hash(),
             None => parent.next_committee,
         };
-        self.header = Header {
-            network: parent.network,
-            epoch: head.epoch,
-            height: head.height,
-            time: head.time,
-            view: head.view,
-            leader: head.leader,
-            parent: parent.hash(),
-            block: head.hash(),
-            state: executed.state.root(),
-            next_committee,
-        };
+        self.header = header_of(head, parent, executed.state.root(), next_committee);
         self.next_epoch.clone_from(&executed.next_epoch);
         self.state = executed.state.clone();
-        let is_included =
-            |&(n, _): &(usize, _)| executed.left_out.binary_search_by_key(&n, |&(place, _)| place).is_err();
-        let included = block.transactions().iter().enumerate().filter(is_included).map(|(_, one)| one.id()).collect();
-        Ok(Outcome { executed, included })
+        Ok(Outcome::of(block, executed))
+    }
+
+    /// Executes some of the next final `blocks` as one batch, and returns the outcome of each. The batch may be empty.
+    ///
+    /// `proven` are their headers, which a quorum must vouch for. They supply the roots of the states that a batch does not make.
+    /// Nothing changes unless the last state has the root that its header gives.
+    pub fn execute_batch(
+        &mut self,
+        blocks: &[&Block],
+        proven: &[Header],
+        new_bytes_max: usize,
+    ) -> Result<Vec<Outcome>, WrongGuess> {
+        let (mut parent, mut batch) = (&self.header, Vec::new());
+        for (block, header) in blocks.iter().zip(proven) {
+            let head = block.head();
+            let is_ordinary = self.next_epoch.is_none() && head.boundary.is_none() && head.height > Height(1);
+            let follows = head.height == parent.height.next() && head.parent == parent.block;
+            // That also rules out the last header of an epoch, and a header of another history.
+            if !is_ordinary || !follows || *header != header_of(head, parent, header.state, parent.next_committee) {
+                break;
+            }
+            let (time, candidates, allowance) = (head.time, block.transactions(), &head.allowance);
+            batch.push(BatchBlock { parent_header: parent, time, candidates, allowance });
+            parent = header;
+        }
+        // A store that has really failed does so again when the blocks are executed one by one.
+        let guess = self.database.execute_batch(&self.state, &batch, new_bytes_max);
+        let executed = guess.map_err(|_| WrongGuess { blocks: batch.len() })?;
+        if let Some((last, header)) = executed.iter().zip(proven).next_back() {
+            if last.state.root() != header.state || last.next_epoch.is_some() {
+                return Err(WrongGuess { blocks: executed.len() });
+            }
+            (self.header, self.state) = (header.clone(), last.state.clone());
+        }
+        Ok(blocks.iter().zip(executed).map(|(block, executed)| Outcome::of(block, executed)).collect())
     }
 
     /// Fails unless `head` follows the newest header.
@@ -108,8 +144,23 @@ impl Replica {
         if follows { Ok(transition) } else { Err(Error::Mismatched(parent.height)) }
     }
 
-    /// Lets the next save write the newest state. It must be called once after each block.
+    /// Lets the next save write the newest state. It must be called once after each block or batch.
     pub fn finalize(&self) {
         self.database.finalize(&self.state, &self.header);
+    }
+}
+
+fn header_of(head: &Head, parent: &Header, state: Hash, next_committee: Hash) -> Header {
+    Header {
+        network: parent.network,
+        epoch: head.epoch,
+        height: head.height,
+        time: head.time,
+        view: head.view,
+        leader: head.leader,
+        parent: parent.hash(),
+        block: head.hash(),
+        state,
+        next_committee,
     }
 }

@@ -213,6 +213,7 @@ fn serve(
         limits,
     });
 
+    phones.spawn(crate::recovery::header_fetch::keep_fetching(peers.clone(), service.proven_headers.clone()));
     let lookout = fast_catch_up::CatchUpMonitor {
         dir: dir.into(),
         peers,

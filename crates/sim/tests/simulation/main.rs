@@ -1,6 +1,7 @@
 //! The real server, in simulated time. Every receipt here is checked by the client's verifier.
 
 mod back_pressure;
+mod batches;
 mod catching_up;
 mod certification;
 mod clocks;

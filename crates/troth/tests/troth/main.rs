@@ -6,6 +6,7 @@ mod answers;
 mod app;
 mod backups;
 mod bad_input;
+mod batches;
 #[cfg(target_os = "linux")]
 mod behind;
 mod bench;
