@@ -139,16 +139,16 @@ impl Database {
 
     /// Guesses the state after several blocks, at less cost than one by one. **Use it only if its root is known to be right.**
     ///
-    /// It takes the first of the `blocks`, until they have made `new_bytes_max` or one does more than write rows. Each of those
+    /// It takes the first of the `blocks`, while their new nodes fit in `node_bytes_max` and they only write rows. Each of those
     /// gets a result, which has the state after the last, and may count less work than the block took by itself.
     pub fn execute_batch(
         &self,
         parent: &State,
         blocks: &[BatchBlock],
-        new_bytes_max: usize,
+        node_bytes_max: u64,
     ) -> Result<Vec<Executed>, StoreError> {
         let Some(first) = blocks.first() else { return Ok(Vec::new()) };
-        execute::batch::execute(parent, blocks, new_bytes_max, self.resources(parent, first.time))
+        execute::batch::execute(parent, blocks, node_bytes_max, self.resources(parent, first.time))
     }
 
     fn resources(&self, parent: &State, time: Timestamp) -> execute::Resources {

@@ -58,15 +58,16 @@ impl History {
         self.chain.sign(&TestChain::key(random.random_range(0..3)), body)
     }
 
-    fn batch(&self, first: usize, new_bytes_max: usize) -> Vec<Executed> {
+    fn batch(&self, first: usize, node_bytes_max: u64) -> Vec<Executed> {
+        let allowance = &Allowance::WHOLE;
         let block = |n: usize| BatchBlock {
             parent_header: &self.states[n].1,
             time: self.states[n + 1].1.time,
             candidates: &self.blocks[n],
-            allowance: &Allowance::WHOLE,
+            allowance,
         };
         let blocks = Vec::from_iter((first..self.blocks.len()).map(block));
-        self.chain.database.execute_batch(&self.states[first].0, &blocks, new_bytes_max).unwrap()
+        self.chain.database.execute_batch(&self.states[first].0, &blocks, node_bytes_max).unwrap()
     }
 }
 
@@ -91,12 +92,13 @@ fn every_batch_of_a_random_history_comes_to_the_true_root() {
         }
         assert!(endings[..3].iter().all(|&count| count > 0), "seed {seed}: {endings:?}");
         for first in 0..14 {
-            for new_bytes_max in [1, 2 << 20, usize::MAX] {
-                let batch = history.batch(first, new_bytes_max);
+            for node_bytes_max in [50_000, 300_000, u64::MAX] {
+                let batch = history.batch(first, node_bytes_max);
                 let (state, header) = (&batch[0].state, &history.states[first + batch.len()].1);
                 assert_eq!((state.height(), state.root()), (header.height, header.state), "seed {seed} from {first}");
-                assert!(new_bytes_max > 1 || batch.len() == 1);
-                assert!(new_bytes_max < usize::MAX || first + batch.len() == 14);
+                let nodes: u64 = batch.iter().map(Executed::total_node_bytes).sum();
+                assert!(batch.len() == 1 || nodes / 2 < node_bytes_max, "{nodes} of {node_bytes_max}");
+                assert!(node_bytes_max < u64::MAX || first + batch.len() == 14);
             }
         }
     }
@@ -111,5 +113,5 @@ fn a_batch_ends_before_a_block_that_does_more_than_write_rows() {
         block.extend((fund == 2).then(|| history.chain.sign(&TestChain::key(0), revocation)));
         history.commit(block);
     }
-    assert_eq!([0, 2, 3].map(|first| history.batch(first, usize::MAX).len()), [2, 0, 1]);
+    assert_eq!([0, 2, 3].map(|first| history.batch(first, u64::MAX).len()), [2, 0, 1]);
 }

@@ -15,7 +15,7 @@ use crate::State;
 use std::{
     ops::Range,
     sync::{
-        Mutex, OnceLock,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
@@ -39,7 +39,7 @@ pub struct Lookout<'a> {
     parent: &'a State,
     foresight: Foresight<'a>,
     held_bytes: HeldBytes,
-    begun_groups: BegunGroups,
+    begun_groups: Arc<BegunGroups>,
     /// What the transactions that were read ahead so far are reckoned to cost.
     reckoned_work: u64,
 }
@@ -90,12 +90,12 @@ pub struct NewRow<'a> {
 
 impl<'a> Lookout<'a> {
     /// `least_work` is that of all the transactions that are likely to run.
-    pub fn new(parent: &'a State, least_work: u64) -> Self {
+    pub fn new(parent: &'a State, least_work: u64, begun_groups: Arc<BegunGroups>) -> Self {
         Self {
             parent,
             foresight: Foresight::new(parent, least_work),
             held_bytes: HeldBytes::default(),
-            begun_groups: BegunGroups::default(),
+            begun_groups,
             reckoned_work: 0,
         }
     }
@@ -244,7 +244,6 @@ fn replaced<'a>(state: &State, transaction: &'a Transaction) -> impl Iterator<It
 mod tests {
     use super::*;
     use crate::StateBuilder;
-    use std::sync::Arc;
     use troth_model::{Catalogue, Hash, SecretKey, Timestamp, system};
     use troth_trie::MemoryStore;
 
@@ -260,7 +259,10 @@ mod tests {
             let one =
                 Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(0), reads: None, statements };
             let signed = one.clone().sign(Hash::default(), &key);
-            Lookout::new(&state, 0).read_ahead((0..5000).map(|place| (place, &signed, &one))).parts.len()
+            Lookout::new(&state, 0, Arc::default())
+                .read_ahead((0..5000).map(|place| (place, &signed, &one)))
+                .parts
+                .len()
         };
         assert_eq!(affordable_of_5000(1), 5000);
         let look_ups = affordable_of_5000(ROWS_MAX) * ROWS_MAX;

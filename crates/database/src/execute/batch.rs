@@ -7,17 +7,19 @@
 //! work may now commit. The caller must compare the root with one that a quorum has signed, and execute the blocks one by one
 //! if it differs. See `journal/2027-01-10-replaying-blocks-in-batches.md`.
 
-use super::{Allowance, Executed, Resources, Taken, tables::Tables};
+use super::{Allowance, Executed, Place, Resources, Taken, tables::Tables};
 use crate::State;
 use rayon::prelude::*;
 use std::{cell::OnceCell, thread};
-use troth_model::{Header, SignedTransaction, Statement, Timestamp};
+use troth_model::{Header, Rules, SignedTransaction, Statement, Timestamp};
 use troth_trie::StoreError;
 
 /// A longer transaction could take megabytes once it is decoded, and its block gains little from a batch.
 const TRANSACTION_BYTES_MAX: usize = 64 << 10;
 /// Each part of a batch is merged while the next one runs.
-const PARTS: usize = 2;
+const PARTS: u64 = 2;
+/// A batch takes no more of a server's reserve than one block. A transaction that finds this used up is left out, as in a block.
+const NODE_BYTES_MAX: u64 = Rules::V4.block_node_bytes_max;
 
 /// A final block that neither begins nor ends an epoch.
 pub struct BatchBlock<'a> {
@@ -30,37 +32,36 @@ pub struct BatchBlock<'a> {
 
 /// Executes as many of the first `blocks` as make a batch, and returns a result for each. All of those have the last one's state.
 ///
-/// The batch ends once it has made `new_bytes_max`, or before a block that may do more than write rows. So it may be empty.
+/// The batch ends before a block that may do more than write rows, and so may be empty. It also ends before one that is expected
+/// to take its new nodes beyond `node_bytes_max`.
 pub fn execute(
     parent: &State,
     blocks: &[BatchBlock],
-    new_bytes_max: usize,
+    node_bytes_max: u64,
     resources: Resources,
 ) -> Result<Vec<Executed>, StoreError> {
+    let (made_before, node_bytes_max) = (parent.0.storage.made_bytes(), node_bytes_max.min(NODE_BYTES_MAX));
     let parents = Vec::from_iter(blocks.iter().map(|_| OnceCell::new()));
-    let mut batch = Batch { tables: Tables::of_block(parent, resources), blocks, parents: &parents, taken: Vec::new() };
+    let tables = Tables::of_block(parent, resources);
+    let mut batch = Batch { tables, blocks, parents: &parents, taken: Vec::new(), node_bytes: 0 };
     for part in 1..=PARTS {
         let merges = if part == 1 { Vec::new() } else { batch.tables.early_merges() };
         let merge = || merges.into_par_iter().with_max_len(1).map(|(trie, merge)| Ok((trie, merge.run()?))).collect();
         // A thread of its own hands them to the global pool. In the statements' pool they would hold up the reading ahead.
         let (has_ended, merged): (_, Result<Vec<_>, StoreError>) = thread::scope(|scope| {
             let merging = scope.spawn(merge);
-            (
-                batch.run_until(new_bytes_max.div_ceil(PARTS).saturating_mul(part)),
-                merging.join().expect("a merge does not panic"),
-            )
+            (batch.run_within(node_bytes_max * part / PARTS), merging.join().expect("a merge does not panic"))
         });
         merged?.into_iter().for_each(|(trie, merged)| batch.tables.adopt(trie, merged));
         if has_ended? {
             break;
         }
     }
-    let Batch { tables, taken, .. } = batch;
-    if taken.is_empty() {
-        return Ok(Vec::new());
-    }
-    let last = taken.len() - 1;
+    let Batch { tables, taken, node_bytes, .. } = batch;
+    let Some(last) = taken.len().checked_sub(1) else { return Ok(Vec::new()) };
     let (state, next_epoch) = super::seal(tables)?;
+    // A block's estimate gives each change a path and a tail of its own, which for a batch is several times too much.
+    let state = state.with_new_bytes((node_bytes + parent.0.storage.made_bytes() - made_before) as usize);
     let result = |(n, taken): (usize, Taken)| taken.with(state.clone(), next_epoch.clone().filter(|_| n == last));
     Ok(taken.into_iter().enumerate().map(result).collect())
 }
@@ -71,24 +72,41 @@ struct Batch<'a> {
     /// For each block after the first, the batch's parent with the system's tables of the block's own.
     parents: &'a [OnceCell<State>],
     taken: Vec<Taken>,
+    /// Of the blocks that have run.
+    node_bytes: u64,
 }
 
 impl Batch<'_> {
-    /// Runs blocks until the batch has made so many bytes. Returns whether no further block can join it.
-    fn run_until(&mut self, new_bytes: usize) -> Result<bool, StoreError> {
-        let Self { tables, blocks, parents, taken } = self;
-        while tables.new_bytes() < new_bytes {
+    /// Runs the blocks that are expected to keep the batch within `node_bytes_max`. Returns whether no other could join it anyway.
+    fn run_within(&mut self, node_bytes_max: u64) -> Result<bool, StoreError> {
+        while let Some(&BatchBlock { parent_header, time, candidates, allowance }) = self.blocks.get(self.taken.len()) {
+            if self.expected_node_bytes() > node_bytes_max {
+                return Ok(false);
+            }
+            let Self { tables, parents, taken, node_bytes, .. } = self;
             // A change that has had its notice comes due without any transaction.
-            let has_changed_network = tables.next_epoch.is_some() || tables.next_catalogue.is_some();
-            let next = blocks.get(taken.len()).filter(|next| !has_changed_network && only_writes_rows(next.candidates));
-            let Some(&BatchBlock { parent_header, time, candidates, allowance }) = next else { return Ok(true) };
+            if tables.next_epoch.is_some() || tables.next_catalogue.is_some() || !only_writes_rows(candidates) {
+                break;
+            }
             if !taken.is_empty() {
-                let parent = tables.with_system_tables()?;
+                let parent = tables.begin_next_block()?;
                 tables.parent = parents[taken.len()].get_or_init(|| parent);
             }
-            taken.push(super::run_block(tables, parent_header, time, candidates, allowance, None, false)?);
+            let place = Place::InBatch { node_bytes_left: NODE_BYTES_MAX - *node_bytes };
+            let block = super::run_block(tables, parent_header, time, candidates, allowance, None, place)?;
+            *node_bytes += block.node_bytes.values().sum::<u64>();
+            taken.push(block);
         }
-        Ok(false)
+        Ok(true)
+    }
+
+    /// With the next block, if its bytes make as many nodes as those so far have. They usually make fewer.
+    fn expected_node_bytes(&self) -> u64 {
+        let bytes_of = |blocks: &[BatchBlock]| {
+            blocks.iter().flat_map(|block| block.candidates).map(|one| one.bytes().len() as u64).sum::<u64>()
+        };
+        let (earlier, later) = self.blocks.split_at(self.taken.len());
+        self.node_bytes + self.node_bytes * bytes_of(&later[..1]) / bytes_of(earlier).max(1)
     }
 }
 

@@ -103,6 +103,11 @@ impl ChangedGroups {
         self.undo.clear();
     }
 
+    /// Whether any group has lost its last row.
+    pub fn has_empty(&self) -> bool {
+        self.groups.iter().any(|group| group.figures[0] == 0)
+    }
+
     /// Frees what a rollback would need, in a transaction that can have none.
     pub fn forget_undo(&mut self) {
         self.undo.clear();

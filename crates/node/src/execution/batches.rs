@@ -13,16 +13,22 @@ const SPARE_BLOCKS: usize = 2;
 const REST_FACTOR_MAX: u64 = 32;
 
 pub struct Batches {
-    /// How much a batch may add to what is unsaved.
-    pub new_bytes_max: usize,
+    /// For the interior nodes of one batch.
+    pub node_bytes_max: u64,
     last_blocks: usize,
     rest_factor: u64,
     rests_through: Height,
 }
 
 impl Batches {
-    pub fn new(new_bytes_max: usize) -> Self {
-        Self { new_bytes_max, last_blocks: SPARE_BLOCKS, rest_factor: 1, rests_through: Height(0) }
+    /// A batch is to be about what starts a save, so that the next one runs during that. Its tails and images take as much as its nodes.
+    pub fn new(unsaved_bytes: usize) -> Self {
+        Self {
+            node_bytes_max: unsaved_bytes as u64 / 2,
+            last_blocks: SPARE_BLOCKS,
+            rest_factor: 1,
+            rests_through: Height(0),
+        }
     }
 
     /// The most blocks for a batch that begins at `height`.

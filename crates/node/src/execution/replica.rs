@@ -98,7 +98,7 @@ impl Replica {
         &mut self,
         blocks: &[&Block],
         proven: &[Header],
-        new_bytes_max: usize,
+        node_bytes_max: u64,
     ) -> Result<Vec<Outcome>, WrongGuess> {
         let (mut parent, mut batch) = (&self.header, Vec::new());
         for (block, header) in blocks.iter().zip(proven) {
@@ -114,7 +114,7 @@ impl Replica {
             parent = header;
         }
         // A store that has really failed does so again when the blocks are executed one by one.
-        let guess = self.database.execute_batch(&self.state, &batch, new_bytes_max);
+        let guess = self.database.execute_batch(&self.state, &batch, node_bytes_max);
         let executed = guess.map_err(|_| WrongGuess { blocks: batch.len() })?;
         if let Some((last, header)) = executed.iter().zip(proven).next_back() {
             if last.state.root() != header.state || last.next_epoch.is_some() {
