@@ -35,6 +35,7 @@ fn catch_up(seed: u64, alter: fn(&mut [Header])) -> (usize, usize) {
             made.insert(height().0);
             simulation.wait(SECOND / 1000).await;
         }
+        service.states.reached(newest.header.height).await;
         assert_kept(simulation, 3..4, &[missed]).await;
         assert_eq!(simulation.violations(), []);
         (headers.len(), made.range(heights).count())
