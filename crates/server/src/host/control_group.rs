@@ -3,10 +3,7 @@
 //! Any group above the process's own can hold the limit, and under v2 its own may have no memory controller at all.
 //! `memory.high` counts as much as `memory.max`: the kernel kills nothing there, but it stalls each allocation.
 
-use procfs_core::{
-    FromRead, ProcessCGroups,
-    process::{MountInfo, MountInfos},
-};
+use procfs_core::{FromRead, ProcessCGroups, process::MountInfo};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -55,13 +52,19 @@ fn locate(process: &Path) -> Option<(Version, PathBuf, PathBuf)> {
         None => mount.fs_type == "cgroup2",
     };
     let version = if v1_group.is_some() { V1 } else { V2 };
-    let mut mounts = MountInfos::from_file(process.join("mountinfo")).ok()?.into_iter().filter(has_controller);
+    let mut mounts = mounts(process).into_iter().filter(has_controller);
     let (own_group, mount) = mounts.find_map(|mount| {
         // A container's mount shows only a part of the hierarchy.
         let below = Path::new(&group.pathname).strip_prefix(&mount.root).ok()?;
         Some((mount.mount_point.join(below), mount))
     })?;
     Some((version, mount.mount_point, own_group))
+}
+
+/// The mounts that a process sees, given its folder in `/proc`. A name may hold any bytes, and must not hide the other mounts.
+pub fn mounts(process: &Path) -> Vec<MountInfo> {
+    let table = fs::read(process.join("mountinfo")).unwrap_or_default();
+    String::from_utf8_lossy(&table).lines().filter_map(|line| MountInfo::from_line(line).ok()).collect()
 }
 
 impl Version {
@@ -140,5 +143,16 @@ mod tests {
             ("v1/unit/memory.stat", "rss 5\ntotal_rss 20\n"),
         ];
         assert_eq!(limit("4:memory:/unit\n1:cpu:/\n0::/\n", &mounts, &files), Some((600, 20)));
+    }
+
+    #[test]
+    fn a_mount_whose_name_is_not_utf8_hides_no_limit() {
+        let dir = tempfile::tempdir().unwrap();
+        let unified = UNIFIED.replace("HERE/v2", dir.path().to_str().unwrap());
+        let mounts = [b"29 25 0:25 / /donn\xe9es rw - tmpfs share rw\n", unified.as_bytes()].concat();
+        for (name, bytes) in [("cgroup", &b"0::/\n"[..]), ("memory.max", b"600\n"), ("mountinfo", &mounts)] {
+            fs::write(dir.path().join(name), bytes).unwrap();
+        }
+        assert_eq!(MemoryLimit::read(dir.path()).map(|limit| limit.bytes), Some(600));
     }
 }

@@ -84,12 +84,8 @@ impl Trace {
 
 /// A folder of the host that is mounted in a container is none.
 fn is_root_of_file_system(path: &Path) -> bool {
-    let mounts = fs::read_to_string("/proc/self/mountinfo").unwrap_or_default();
-    let root_if_here = |line| {
-        let mut fields = str::split(line, ' ').skip(3);
-        fields.next().filter(|_| fields.next().is_some_and(|place| Path::new(place) == path))
-    };
-    mounts.lines().rev().find_map(root_if_here) == Some("/")
+    let mounts = crate::host::control_group::mounts(Path::new("/proc/self"));
+    mounts.iter().rfind(|mount| mount.mount_point == path).is_some_and(|mount| mount.root == "/")
 }
 
 fn has_trace(folder: &Metadata) -> bool {

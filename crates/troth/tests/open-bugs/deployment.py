@@ -5,7 +5,7 @@ import select
 import socket
 
 from backups import GIFTS
-from harness import PUBLISHER, ROOT, TROTH, Network, Skipped, bug_if, until
+from harness import PUBLISHER, ROOT, TROTH, Network, bug_if, until
 
 from wire import blake3  # isort: skip
 
@@ -74,25 +74,3 @@ def ma2_tune_tcp_makes_an_expiring_route_permanent(net: Network, trigger: bool) 
     changed = net.must_call("sh", ROOT / "examples/deploy/tune-tcp", PATH=f"{net.dir}/bin:{net.env['PATH']}")
     bug_if("proto ra" in changed and "expires" not in changed, "an advertised route is set again without its expiry")
     assert trigger or "initcwnd" in changed, changed
-
-
-def ma10_one_mount_hides_the_memory_limit(net: Network, trigger: bool) -> None:
-    """A mock limit is too small, and an unrelated mount has a name in Latin-1. The control's is in ASCII."""
-    if net.call("unshare", "--mount", "true").returncode:
-        raise Skipped("it needs root, for a mount namespace of its own")
-    net.found(GIFTS)
-    with open("/proc/self/mountinfo", errors="replace") as file:
-        mounts = [line.split() for line in file]
-    limits = [(it[4], "memory.limit_in_bytes") for it in mounts if it[-3] == "cgroup" and "memory" in it[-1].split(",")]
-    limits += [(it[4], "memory.max") for it in mounts if it[-3] == "cgroup2"]
-    if not limits:
-        raise Skipped("no control groups are mounted")
-    script = """
-        mount -t tmpfs mock "$1" && echo 300000000 >"$1/$2"
-        folder=$(printf "$3") && mkdir "$folder" && mount -t tmpfs share "$folder"
-        exec "$4" serve server-0 --tethered"""
-    folder = r"donn\351es" if trigger else "donnees"
-    server = net.spawn("server-0", "unshare", "--mount", "sh", "-ec", script, "-", *limits[0], folder, TROTH)
-    until(lambda: server.poll() is not None or net.status(0), "the validator has started or refused to")
-    bug_if(server.poll() is None, "the validator runs under a limit of 300 MB, which it otherwise refuses")
-    assert "memory" in net.read("server-0.log")
