@@ -147,7 +147,9 @@ impl Database {
         blocks: &[BatchBlock],
         node_bytes_max: u64,
     ) -> Result<Vec<Executed>, StoreError> {
-        let Some(first) = blocks.first() else { return Ok(Vec::new()) };
+        let first = blocks.first().filter(|first| execute::batch::only_writes_rows(first.candidates));
+        // The block that is executed instead frees the retired tries on all its threads.
+        let Some(first) = first else { return Ok(Vec::new()) };
         execute::batch::execute(parent, blocks, node_bytes_max, self.resources(parent, first.time))
     }
 

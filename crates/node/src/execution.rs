@@ -208,7 +208,7 @@ impl Executor {
         let blocks = Vec::from_iter([first].into_iter().chain(later.iter().map(|block| block.inner())));
         let began = runtime.current();
         match Priority::hurry(|| self.replica.execute_batch(&blocks, &proven, self.batches.node_bytes_max)) {
-            Ok(outcomes) if outcomes.is_empty() => {}
+            Ok(outcomes) if outcomes.is_empty() => self.batches.note_empty(),
             Ok(outcomes) => {
                 let taken = &blocks[..outcomes.len()];
                 self.batches.note_right(taken.len());

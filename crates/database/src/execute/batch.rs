@@ -18,6 +18,8 @@ use troth_trie::StoreError;
 const TRANSACTION_BYTES_MAX: usize = 64 << 10;
 /// A batch takes no more of a server's reserve than one block. A transaction that finds this used up is left out, as in a block.
 const NODE_BYTES_MAX: u64 = Rules::V4.block_node_bytes_max;
+/// The groups of rules over sums stay until the batch ends, and are not among its nodes. So many take about 4 MB.
+const SUMMED_GROUPS_MAX: usize = 20_000;
 
 /// A final block that neither begins nor ends an epoch.
 pub struct BatchBlock<'a> {
@@ -46,7 +48,8 @@ pub fn execute(
     for (&BatchBlock { parent_header, time, candidates, allowance }, own_parent) in blocks.iter().zip(&parents) {
         let bytes: u64 = candidates.iter().map(|candidate| candidate.bytes().len() as u64).sum();
         // A later block usually makes fewer nodes for its bytes.
-        let is_full = node_bytes + node_bytes * bytes / u64::max(block_bytes, 1) > node_bytes_max;
+        let is_full = node_bytes + node_bytes * bytes / u64::max(block_bytes, 1) > node_bytes_max
+            || tables.balances.groups() > SUMMED_GROUPS_MAX;
         // A change that has had its notice comes due without any transaction.
         let has_changed_network = tables.next_epoch.is_some() || tables.next_catalogue.is_some();
         if is_full || has_changed_network || !only_writes_rows(candidates) {
@@ -71,7 +74,7 @@ pub fn execute(
 }
 
 /// Jobs and erasures read the members' tables from the block's parent, which a batch does not have.
-fn only_writes_rows(candidates: &[SignedTransaction]) -> bool {
+pub fn only_writes_rows(candidates: &[SignedTransaction]) -> bool {
     let writes_rows = |statement: &Statement| {
         use Statement::{Delete, Guard, Insert, PlannedAt, ReserveIds, Update, Upsert};
         matches!(

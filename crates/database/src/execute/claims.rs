@@ -89,6 +89,11 @@ impl Balances {
         Self { skips_harmless: parent.rules().skips_harmless_sums, ..Self::default() }
     }
 
+    /// How many groups it holds between transactions.
+    pub fn groups(&self) -> usize {
+        self.committed.len() + self.foreseen.len()
+    }
+
     /// `sign` is 1 for a row that comes, -1 for one that goes, and 0 to have its groups checked as they are.
     pub fn note(&mut self, id: TableId, table: &Table, row: &[Cell], sign: i128) {
         for (name, Balance { figures, .. }) in groups_of(id, table, row) {

@@ -40,6 +40,11 @@ impl Batches {
         (self.last_blocks, self.rest_factor) = (blocks, 1.max(self.rest_factor / 2));
     }
 
+    /// The first block could not be in a batch. If the next ones are like it, few are to be read in vain.
+    pub fn note_empty(&mut self) {
+        self.last_blocks = 0;
+    }
+
     /// The batch began at `height`.
     pub fn note_wrong(&mut self, height: Height, blocks: usize) {
         self.rests_through = Height(height.0 + self.rest_factor * blocks as u64 - 1);
@@ -59,4 +64,6 @@ fn wrong_guesses_waste_ever_less_and_right_ones_make_batches_longer() {
     assert!((20..=50).contains(&wasted), "{wasted}");
     (0..20).for_each(|_| batches.note_right(batches.blocks_from(Height(2000))));
     assert_eq!((batches.blocks_from(Height(2000)), batches.rest_factor), (BLOCKS_MAX, 1));
+    batches.note_empty();
+    assert_eq!(batches.blocks_from(Height(2000)), SPARE_BLOCKS);
 }
