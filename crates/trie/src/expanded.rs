@@ -12,7 +12,10 @@ pub use nodes::{Kind, NodeRef, Nodes};
 
 use crate::{Shape, columnar::Columnar, prefetch, run::Item};
 use rows::{RowList, RowSpan, Rows};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{
+    Arc, OnceLock, Weak,
+    atomic::{AtomicU8, Ordering::Relaxed},
+};
 use troth_model::Malformed;
 
 pub struct Expanded {
@@ -20,6 +23,8 @@ pub struct Expanded {
     rows: Rows,
     /// The cache owns them, so a reader that holds an evicted base does not hold the pages that others have opened.
     pages: Option<Weak<OpenedPages>>,
+    /// About how often each page has been pruned. If there are more pages, they share these.
+    visits: [AtomicU8; 32],
 }
 
 /// The nodes of each closed page of a base, once some reader has opened it.
@@ -59,13 +64,13 @@ impl Expanded {
 
     fn with_closed_pages((nodes, closed): (Nodes, usize), rows: Rows) -> (Self, Arc<OpenedPages>) {
         let pages = Arc::from_iter((0..closed).map(|_| OnceLock::new()));
-        (Self { nodes, rows, pages: Some(Arc::downgrade(&pages)) }, pages)
+        (Self { nodes, rows, pages: Some(Arc::downgrade(&pages)), visits: Default::default() }, pages)
     }
 
     /// A tail with all of its nodes, beside its base if `base_seal` is not empty.
     pub fn top(shape: &Shape, base_seal: &[u8], items: &[Item]) -> Result<Self, Malformed> {
         let nodes = Nodes::down_to_rows(shape, base_seal, items.iter().copied())?;
-        Ok(Self { nodes, rows: Rows::Listed(RowList::new(items)), pages: None })
+        Ok(Self { nodes, rows: Rows::Listed(RowList::new(items)), pages: None, visits: Default::default() })
     }
 
     /// Decodes the rows of one page of this base, unless they are at hand. Returns the memory that this has added.
@@ -79,6 +84,19 @@ impl Expanded {
         self.decode(page)?;
         let items = self.decoded_below(page).rows().map(|(entry, row)| Item::new(row.bytes(), entry.fork));
         Nodes::down_to_rows(shape, &[], items)
+    }
+
+    /// Counts a visit to a page of this base, and returns about how many it has had.
+    #[inline]
+    pub fn note_visit(&self, page: NodeRef) -> u8 {
+        const VISITS_MAX: u8 = 32;
+        let count = &self.visits[page.page_number() % self.visits.len()];
+        let visits = count.load(Relaxed) + 1;
+        // A busy page's count is only read, so that threads do not contend for it.
+        if visits < VISITS_MAX {
+            count.store(visits, Relaxed);
+        }
+        visits
     }
 
     /// `None` unless this is a base that is in the cache.

@@ -6,7 +6,7 @@ mod uncached;
 pub(crate) use uncached::{PostOrder, visit_run};
 
 use crate::{
-    CombEffort, Root, Shape, Storage, StoreError,
+    BarePage, CombEffort, Root, Shape, Storage, StoreError,
     comb::{Comb, OpenComb},
     expanded::{Expanded, Kind, NodeRef, Nodes, PaddedRow},
     interior::{Pins, Tree},
@@ -24,6 +24,8 @@ use troth_model::{proof, seal};
 const BRANCHES_PER_PAGE: usize = 16;
 /// The same for the rows of a subtree that is visited whole, which are neither judged nor hashed.
 const COPIED_ROWS_PER_PAGE: usize = 96;
+/// A page is pruned bare so many times before its nodes are made and cached.
+const BARE_VISITS_MAX: u8 = 6;
 /// The node that is made for a side of a comb, apart from its seal.
 const SIDE_BYTES: usize = 256;
 
@@ -97,6 +99,12 @@ impl<'a> Node<'a> {
             Place::InSegment { node, .. } => node.kind() == Kind::Branch,
             place => matches!(place, Place::Interior(Tree::Branch(_)) | Place::Link { .. }),
         }
+    }
+
+    /// Whether the node is the top of a page, whose other nodes are not at hand.
+    #[inline(always)]
+    pub fn is_closed_page(self) -> bool {
+        matches!(self.0, Place::InSegment { node, .. } if node.kind() == Kind::Page)
     }
 
     /// The bit of the keys that tells the node's left side from its right, if it is a branch above the segments.
@@ -277,6 +285,18 @@ impl<'a> Walk<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The rows of a closed page, for a reader that would otherwise open it. It is `None` if the page is so busy that its
+    /// nodes are worth keeping, or if some node might weigh more than 1.
+    pub fn bare_page<'n>(&'n self, node: Node<'n>) -> Result<Option<BarePage<'n>>, StoreError> {
+        let Place::InSegment { segment, part, node } = node.0 else { return Ok(None) };
+        if node.kind() != Kind::Page || !self.is_light || part.note_visit(node) > BARE_VISITS_MAX {
+            return Ok(None);
+        }
+        read_budget::enter_page()?;
+        self.count_opened(self.access.decode_page(segment, part, node)?)?;
+        Ok(part.pre_order(node).and_then(BarePage::new))
     }
 
     fn open_page<'n>(

@@ -73,7 +73,8 @@ impl<'t> Judge<'t> {
         self.packed_of(trie, node.seal())
     }
 
-    fn packed_of(&mut self, trie: &Trie, seal: &[u8]) -> Result<&PackedSummary, Malformed> {
+    /// The same from that node's seal.
+    pub fn packed_of(&mut self, trie: &Trie, seal: &[u8]) -> Result<&PackedSummary, Malformed> {
         if !std::mem::replace(&mut self.is_packed, true) {
             self.packed.read(trie.layout, seal::summary(seal))?;
         }

@@ -171,9 +171,12 @@ impl<'a> Piece<'a> {
         let mut left = Budget { bytes: start + budget.bytes, ..budget };
         for (n, trie) in tries.iter().enumerate() {
             let (writer, gathered) = (ProofWriter::new(trie.layout, out), self.gathers.then_some(&mut gathered));
-            let pruning =
-                Pruning { trie, requirement: &self.requirement, left: &mut left, gathered, writer, recording: None };
-            pruning.write(survey, survey.top(n), reuse.take()).inspect_err(|_| out.truncate(start))?;
+            let (requirement, left) = (&self.requirement, &mut left);
+            let pruning = Pruning { trie, requirement, left, gathered, writer, recording: None, unhashed: None };
+            let written = pruning.write(survey, survey.top(n), reuse.take());
+            if let Some(mut unhashed) = written.inspect_err(|_| out.truncate(start))? {
+                unhashed.complete_proof(out);
+            }
             self.state.0.tries.path(trie.position).for_each(|sibling| out.extend_from_slice(&sibling.0));
         }
         self.requirement.scan.rows.iter().for_each(|rows| rows.arrange(&mut gathered));

@@ -3,6 +3,8 @@
 //! The rule never seals a row that is shown. So where the search for the last row has found such rows, the nodes above
 //! them are opened without being judged.
 
+mod page;
+
 use super::{
     Budget,
     frontier::{Finding, Reached, Survey},
@@ -11,6 +13,7 @@ use super::{
     subproof::{Recording, Step},
     trie::{Stop, Trie},
 };
+pub use page::Unhashed;
 use smallvec::SmallVec;
 use troth_model::{
     Match, Need, Place, Requirement, Summary, Value,
@@ -20,15 +23,16 @@ use troth_model::{
 };
 use troth_trie::{Node, Opened, ReadBudget, Stretch};
 
-pub struct Pruning<'a> {
+pub struct Pruning<'a, 'out> {
     pub trie: &'a Trie<'a>,
     pub requirement: &'a Requirement<'a>,
     /// It stops once `left.nodes` are used up, or the reply is longer than `left.bytes`.
     pub left: &'a mut Budget,
     pub gathered: Option<&'a mut Gathered>,
-    pub writer: ProofWriter<'a>,
+    pub writer: ProofWriter<'out>,
     /// It is set only while the subtree that is to be recorded is being written.
     pub recording: Option<&'a mut Recording>,
+    pub unhashed: Option<Unhashed<'a>>,
 }
 
 /// What to do with one subtree's [part of the proof](super::subproof).
@@ -46,18 +50,28 @@ struct Ahead<'a> {
     finding: Finding,
 }
 
-impl<'a> Pruning<'a> {
-    /// `surveyed` is the trie's top in `survey`.
+impl Budget {
+    /// Takes nodes of this `weight` from what is left, for a reply that has reached this `length`.
+    #[inline(always)]
+    fn spend(&mut self, weight: usize, length: usize) -> Result<(), Stop> {
+        self.nodes = self.nodes.checked_sub(weight).filter(|_| length <= self.bytes).ok_or(Stop::OverBudget)?;
+        Ok(())
+    }
+}
+
+impl<'a> Pruning<'a, '_> {
+    /// `surveyed` is the trie's top in `survey`. The caller must complete the proof with what this returns.
     pub fn write(
         mut self,
         survey: &Survey<'a>,
         surveyed: Option<&Reached<'a>>,
         mut reuse: Option<Reuse<'a>>,
-    ) -> Result<(), Stop> {
+    ) -> Result<Option<Unhashed<'a>>, Stop> {
         let Self { trie, requirement, .. } = self;
         let Some(top) = trie.top else {
             self.left.nodes = self.left.nodes.checked_sub(1).ok_or(Stop::OverBudget)?;
-            return Ok(self.writer.write(proof::Node::Empty)?);
+            self.writer.write(proof::Node::Empty)?;
+            return Ok(None);
         };
         let known = |&Reached { node, scope, finding, .. }| Ahead { node, scope, finding };
         let (mut ahead, mut judge) = (SmallVec::<[Ahead; 48]>::new(), Judge::default());
@@ -66,7 +80,7 @@ impl<'a> Pruning<'a> {
         let mut unrecorded = 0;
         while let Some(Ahead { node, mut scope, finding }) = ahead.pop() {
             if ahead.len() < unrecorded {
-                self.recording = None;
+                self.end_recording();
             }
             match reuse.take_if(|(Reuse::Replay { top, .. } | Reuse::Record { top, .. })| top.seal() == node.seal()) {
                 Some(Reuse::Replay { steps, .. }) => {
@@ -112,6 +126,7 @@ impl<'a> Pruning<'a> {
                     }
                 }
                 Need::Everything => self.show_all(node)?,
+                Need::Open if self.write_if_bare(node, scope, shown, &mut judge)? => {}
                 Need::Open => match trie.open(node)? {
                     Opened::Row(row) => self.show(proof::weight(node.seal()), Some(row))?,
                     Opened::Branch { left, right, .. } => {
@@ -123,7 +138,15 @@ impl<'a> Pruning<'a> {
                 },
             }
         }
-        Ok(())
+        self.end_recording();
+        Ok(self.unhashed)
+    }
+
+    #[inline]
+    fn end_recording(&mut self) {
+        if let (Some(recording), Some(unhashed)) = (self.recording.take(), &mut self.unhashed) {
+            unhashed.complete_recording(recording.steps_mut());
+        }
     }
 
     #[inline(never)]
@@ -167,7 +190,7 @@ impl<'a> Pruning<'a> {
         match (&mut self.recording, row) {
             (None, _) => {}
             (Some(recording), None) => recording.add_branch(weight),
-            (Some(recording), Some(row)) => recording.add(weight, 0, false, row),
+            (Some(recording), Some(row)) => _ = recording.add(weight, 0, false, row),
         }
         let Some(row) = row else { return Ok(self.writer.write(proof::Node::Branch)?) };
         self.writer.write(proof::Node::Row(row))?;
@@ -176,9 +199,7 @@ impl<'a> Pruning<'a> {
 
     #[inline(always)]
     fn spend(&mut self, weight: usize) -> Result<(), Stop> {
-        let nodes = self.left.nodes.checked_sub(weight);
-        self.left.nodes = nodes.filter(|_| self.writer.length() <= self.left.bytes).ok_or(Stop::OverBudget)?;
-        Ok(())
+        self.left.spend(weight, self.writer.length())
     }
 
     fn gather_group(&mut self, summary: &Summary) {

@@ -64,6 +64,12 @@ impl Ranges {
         are_all_ranges.then_some(Self { ranges, sorts, need_of_totals, packed_columns })
     }
 
+    /// Whether [`Self::need`] always has an answer.
+    #[inline]
+    pub fn judges_every_node(&self) -> bool {
+        self.need_of_totals.is_some()
+    }
+
     /// `None` if the row has to be decoded to be tested and ranked.
     #[inline(always)]
     pub fn packed_row<'r>(&self, row: PaddedRow<'r>) -> Option<PackedRow<'r>> {

@@ -135,15 +135,22 @@ impl Recording {
     }
 
     /// Adds so many more branches, and a row or a seal. It stops once the steps are too long to be kept.
-    pub fn add(&mut self, weight: usize, branches: usize, is_sealed: bool, bytes: &[u8]) {
+    /// Until then it returns where in them the bytes begin.
+    pub fn add(&mut self, weight: usize, branches: usize, is_sealed: bool, bytes: &[u8]) -> Option<usize> {
         const USUAL_BYTES: usize = 16 << 10;
         let Self { steps, .. } = self;
-        if steps.len() <= STEPS_BYTES_MAX {
+        let start = (steps.len() <= STEPS_BYTES_MAX).then(|| {
             steps.reserve(USUAL_BYTES.saturating_sub(steps.len()));
             wire::put_varint(steps, (self.weight + weight) as u64);
             wire::put_varint(steps, 2 * (self.branches + branches) as u64 + u64::from(is_sealed));
             wire::put_bytes(steps, bytes);
-        }
+            steps.len() - bytes.len()
+        });
         (self.branches, self.weight) = (0, 0);
+        start
+    }
+
+    pub fn steps_mut(&mut self) -> &mut [u8] {
+        &mut self.steps
     }
 }

@@ -4,7 +4,7 @@ use super::ranges::Ranges;
 use crate::State;
 use std::{cell::Cell, rc::Rc};
 use troth_model::{Era, Layout, Malformed, Part, Requirement, Summary, wire::Reader};
-use troth_trie::{Node, Opened, PackedSummary, StoreError, Stretch, Walk};
+use troth_trie::{BarePage, Node, Opened, PackedSummary, StoreError, Stretch, Walk};
 
 /// Why one attempt at a piece ended early.
 pub enum Stop {
@@ -60,6 +60,12 @@ impl<'a> Trie<'a> {
     pub fn open<'n>(&'n self, node: Node<'n>) -> Result<Opened<'n>, Stop> {
         let opened = self.walk.open(node)?;
         self.count_opened().map(|()| opened)
+    }
+
+    /// [`Walk::bare_page`], within the limit on memory.
+    pub fn bare_page<'n>(&'n self, node: Node<'n>) -> Result<Option<BarePage<'n>>, Stop> {
+        let page = self.walk.bare_page(node)?;
+        self.count_opened().map(|()| page)
     }
 
     /// [`Walk::visit_stretches`], within the limit on memory.
