@@ -7,7 +7,10 @@ use crate::{
     prefetch,
     run::{self, Item},
 };
+use fearless_simd::{Level, dispatch, prelude::*, u16x32};
+use smallvec::SmallVec;
 use std::{
+    mem,
     ops::Range,
     slice,
     sync::{
@@ -47,6 +50,8 @@ pub struct PackedRows {
 }
 
 struct Page {
+    /// That of its first row.
+    fork: u16,
     rows: Range<u16>,
     /// How many branches above the page have its first row as their leftmost.
     branches: u16,
@@ -63,13 +68,14 @@ pub struct RowSpan<'a> {
 impl Rows {
     pub fn packed(image: Arc<Columnar>) -> Self {
         let groups = image.pages();
-        let closed = |Group { rows, .. }: &Group| Page {
+        let closed = |Group { rows, fork, .. }: &Group| Page {
+            fork: *fork,
             rows: rows.start as u16..rows.end as u16,
             branches: 0,
             list: OnceLock::new(),
         };
         let mut pages = Box::from_iter(groups.iter().map(closed));
-        count_branches(groups, |page| page.fork, |page| pages[page].branches += 1);
+        count_branches(&mut pages, |page| page.fork, |page, branches| page.branches = branches);
         let mut page_of_row = Vec::with_capacity(groups.last().map_or(0, |last| last.rows.end));
         (0..).zip(groups).for_each(|(number, page)| page_of_row.resize(page.rows.end, number));
         let page_of_row = page_of_row.into();
@@ -171,21 +177,30 @@ impl RowList {
             rows.push(Row { start: bytes.len() as u32, fork: item.fork, branches: 0 });
             bytes.extend_from_slice(item.row);
         }
-        rows.push(Row { start: bytes.len() as u32, fork: 0, branches: 0 });
-        bytes.extend_from_slice(&PADDING);
-        count_branches(items, |item| item.fork, |row| rows[row].branches += 1);
-        Self { rows: rows.into(), bytes: bytes.into() }
+        Self::finish(rows, bytes)
     }
 
     /// The same for rows that lie side by side already.
     pub fn of_decoded(decoded: &Decoded) -> Self {
         let (bytes, ends, forks) = decoded.parts();
         let mut rows = Vec::with_capacity(ends.len() + 1);
-        rows.push(Row { start: 0, fork: 0, branches: 0 });
-        rows.extend(ends.iter().map(|&start| Row { start, fork: 0, branches: 0 }));
-        rows.iter_mut().zip(forks).for_each(|(row, &fork)| row.fork = fork);
-        count_branches(forks, |&fork| fork, |row| rows[row].branches += 1);
-        Self { rows: rows.into(), bytes: [bytes, &PADDING].concat().into() }
+        let mut start = 0;
+        rows.extend(ends.iter().zip(forks).map(|(&end, &fork)| Row {
+            start: mem::replace(&mut start, end),
+            fork,
+            branches: 0,
+        }));
+        let mut padded = Vec::with_capacity(bytes.len() + PADDING.len());
+        padded.extend_from_slice(bytes);
+        Self::finish(rows, padded)
+    }
+
+    /// Both vectors have room for what follows the last row.
+    fn finish(mut rows: Vec<Row>, mut bytes: Vec<u8>) -> Self {
+        count_branches(&mut rows, |row| row.fork, |row, branches| row.branches = branches);
+        rows.push(Row { start: bytes.len() as u32, fork: 0, branches: 0 });
+        bytes.extend_from_slice(&PADDING);
+        Self { rows: rows.into(), bytes: bytes.into() }
     }
 
     fn memory_bytes(&self) -> usize {
@@ -210,15 +225,52 @@ impl<'a> RowSpan<'a> {
     }
 }
 
-/// Calls `count` for each branch above `leaves`, with the position of its leftmost leaf.
-fn count_branches<T>(leaves: &[T], fork_of: impl Fn(&T) -> u16, mut count: impl FnMut(usize)) {
-    // Each fork is a branch, whose leftmost leaf is the nearest earlier one with a lesser fork.
-    let mut lesser = smallvec::SmallVec::<[usize; 32]>::new();
-    for (position, leaf) in leaves.iter().enumerate().skip(1) {
-        while lesser.last().is_some_and(|&earlier| fork_of(&leaves[earlier]) > fork_of(leaf)) {
-            lesser.pop();
+/// Tells `note` for each of the leaves how many branches have it as their leftmost.
+#[inline(always)]
+fn count_branches<T>(leaves: &mut [T], fork_of: impl Fn(&T) -> u16, note: impl Fn(&mut T, u16)) {
+    const LANES: usize = 32;
+    // Each fork is a branch, whose leftmost leaf is the nearest earlier one with a lesser fork. Going backwards, a leaf thus
+    // takes all the greater forks that no leaf has taken yet. Within a chunk, one comparison of vectors finds those.
+    let mut beyond = SmallVec::<[u16; 64]>::new();
+    dispatch!(Level::new(), simd => {
+        for (number, chunk) in leaves.chunks_mut(LANES).enumerate().rev() {
+            let mut forks = [0; LANES];
+            forks.iter_mut().zip(&*chunk).for_each(|(fork, leaf)| *fork = fork_of(leaf));
+            let (all, mut untaken) = (u16x32::from_slice(simd, &forks), 0u64);
+            for (position, leaf) in chunk.iter_mut().enumerate().rev() {
+                if (number, position) == (0, 0) {
+                    note(leaf, untaken.count_ones() as u16 + beyond.len() as u16);
+                    break;
+                }
+                let taken = untaken & all.simd_gt(forks[position]).to_bitmask();
+                let mut branches = taken.count_ones() as u16;
+                while beyond.last().is_some_and(|&later| later > forks[position]) {
+                    beyond.pop();
+                    branches += 1;
+                }
+                note(leaf, branches);
+                untaken = untaken & !taken | 1 << position;
+            }
+            while number > 0 && let Some(position) = untaken.checked_ilog2() {
+                beyond.push(forks[position as usize]);
+                untaken ^= 1 << position;
+            }
         }
-        count(lesser.last().copied().unwrap_or(0));
-        lesser.push(position);
+    });
+}
+
+#[test]
+fn each_branch_is_counted_at_its_leftmost_leaf() {
+    use rand::prelude::*;
+    let mut random = StdRng::seed_from_u64(1);
+    for length in 0..200 {
+        let mut leaves = Vec::from_iter((0..length).map(|fork| (fork, u16::MAX)));
+        leaves.shuffle(&mut random);
+        let mut expected = vec![0; leaves.len()];
+        for (position, (fork, _)) in leaves.iter().enumerate().skip(1) {
+            expected[leaves[..position].iter().rposition(|(earlier, _)| earlier < fork).unwrap_or(0)] += 1;
+        }
+        count_branches(&mut leaves, |leaf| leaf.0, |leaf, branches| leaf.1 = branches);
+        assert_eq!(Vec::from_iter(leaves.iter().map(|leaf| leaf.1)), expected);
     }
 }
