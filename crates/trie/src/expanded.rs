@@ -3,7 +3,8 @@
 //! Hashing a whole segment would cost ten times as much as reading it, so it is expanded in steps, each only when a reader
 //! gets there. One part is the top with the tail, and another is the base down to its pages. A page that is opened adds
 //! only its [`Nodes`], since the base has its rows. Those stay in the cache for as long as their base does.
-//! A base from a packed image also decodes the rows of each page only when they are needed.
+//! A base from a packed image also decodes the rows of each page only when they are needed. It then holds them twice, so
+//! it is [unpacked](Expanded::unpacked) once it proves busy.
 
 mod nodes;
 mod rows;
@@ -71,6 +72,14 @@ impl Expanded {
     pub fn top(shape: &Shape, base_seal: &[u8], items: &[Item]) -> Result<Self, Malformed> {
         let nodes = Nodes::down_to_rows(shape, base_seal, items.iter().copied())?;
         Ok(Self { nodes, rows: Rows::Listed(RowList::new(items)), pages: None, visits: Default::default() })
+    }
+
+    /// The same base with all its rows decoded, if that would take much less memory than it does now.
+    #[inline]
+    pub fn unpacked(&self) -> Result<Option<Self>, Malformed> {
+        let with_rows =
+            |rows| Self { nodes: self.nodes.clone(), rows, pages: self.pages.clone(), visits: Default::default() };
+        Ok(self.rows.unpacked()?.map(with_rows))
     }
 
     /// Decodes the rows of one page of this base, unless they are at hand. Returns the memory that this has added.

@@ -333,7 +333,7 @@ impl Access<'_> {
         Ok(row)
     }
 
-    /// Tells the cache that a base has grown. This counts as no further use of the base, and does nothing if that has been evicted.
+    /// Tells the cache that a base has changed its size. This counts as no further use of the base, and does nothing if that has been evicted.
     fn weigh_again(self, segment: &Segment, base: &Arc<Expanded>) {
         if let pages @ Some(_) = base.opened_pages() {
             let key = (self.shape.id, Part::Base, place_of(segment));
@@ -447,11 +447,18 @@ impl Access<'_> {
         read_budget::enter_page()?;
         let Storage { cache, newcomers, .. } = self.storage;
         let key @ (.., place) = (self.shape.id, part, place_of(segment));
-        let found = if newcomers.has(place) { cache.peek(&key) } else { cache.get(&key) };
+        let is_newcomer = newcomers.has(place);
+        let found = if is_newcomer { cache.peek(&key) } else { cache.get(&key) };
         let is_new = found.is_none();
         if let Some(Cached::Part { part, .. }) = found {
             part.prefetch();
             if part.root().seal() == seal {
+                // A base that is asked for again may stay for long, so its smaller form repays the decoding.
+                if !is_newcomer && let Some(unpacked) = part.unpacked()? {
+                    let unpacked = Arc::new(unpacked);
+                    self.weigh_again(segment, &unpacked);
+                    return Ok(unpacked);
+                }
                 return Ok(part);
             }
         }

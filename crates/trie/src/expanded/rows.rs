@@ -6,6 +6,7 @@ use crate::{
     columnar::{Columnar, Decoded, Group},
     prefetch,
     run::{self, Item},
+    scratch::Scratch,
 };
 use fearless_simd::{Level, dispatch, prelude::*, u16x32};
 use smallvec::SmallVec;
@@ -102,6 +103,33 @@ impl Rows {
     pub fn decode(&self, page: NodeRef) -> Result<usize, Malformed> {
         let Self::Packed(packed) = self else { return Ok(0) };
         packed.list(packed.page_of(page)).map(|(_, added_bytes)| added_bytes)
+    }
+
+    /// The same rows in one list, if they are packed and a list would take much less memory.
+    pub fn unpacked(&self) -> Result<Option<Self>, Malformed> {
+        let Self::Packed(packed) = self else { return Ok(None) };
+        if 2 * self.memory_bytes() < 3 * packed.image.unpacked_bytes() {
+            return Ok(None);
+        }
+        let mut rows = Vec::with_capacity(packed.page_of_row.len() + 1);
+        let mut bytes = Scratch::<Vec<u8>>::default();
+        for (page, group) in packed.pages.iter().zip(packed.image.pages()) {
+            let decoded;
+            let list = match page.list.get() {
+                Some(list) => list,
+                None => {
+                    decoded = RowList::of_decoded(&packed.image.decode(slice::from_ref(group))?);
+                    &decoded
+                }
+            };
+            let span = RowSpan { entries: &list.rows, bytes: &list.bytes };
+            let start = bytes.len() as u32;
+            rows.extend(span.rows().map(|(row, _)| Row { start: start + row.start, ..*row }));
+            bytes.extend_from_slice(span.bytes());
+        }
+        let mut padded = Vec::with_capacity(bytes.len() + PADDING.len());
+        padded.extend_from_slice(&bytes);
+        Ok(Some(Self::Listed(RowList::finish(rows, padded))))
     }
 
     /// The only row that could have `key`, and the memory that finding it has added. The root of a `base` leads to its page.
