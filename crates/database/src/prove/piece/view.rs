@@ -34,14 +34,16 @@ impl Piece<'_> {
         out: &mut Vec<u8>,
     ) -> Result<Option<Gathered>, StoreError> {
         let Self { state, requirement, .. } = self;
-        let (candidates, small) = (self.candidates(table)?, SMALL_PROOF_BYTES.min(budget.bytes));
-        if candidates.is_empty() {
+        let (scan, small) = (requirement.scan, SMALL_PROOF_BYTES.min(budget.bytes));
+        if scan.only_totals().is_none() || state.0.schema.views(scan.table).is_empty() {
             return Ok(None);
         }
+        // This is quicker than finding out which views fit.
         if let Some(rows) = self.prove_by_plain_index(Budget { bytes: small, ..budget }, out)? {
             return Ok(Some(rows));
         }
-        if Plan::is_within(state, requirement, small)? {
+        let candidates = self.candidates(table)?;
+        if candidates.is_empty() || Plan::is_within(state, requirement, small)? {
             return Ok(None);
         }
         for (views, bytes_max) in ROUNDS {
