@@ -17,6 +17,7 @@ use crate::{
     memos::{Memo, Memos},
     newcomers::Newcomers,
     read_budget,
+    run::Item,
     segment::{Contents, Image, ImageBytes, Loaded, LoadedImage, Segment, Tail},
     unsaved::Unsaved,
 };
@@ -271,7 +272,7 @@ impl Access<'_> {
             let contents = segment.contents().with_spilled_tail(self)?;
             if let Some(tail) = contents.tail.resident() {
                 let (base_seal, items) = tail.read()?;
-                return Ok((Expanded::top(self.shape, base_seal, &items)?, None));
+                return self.expand_top(base_seal, &items);
             }
             let loaded = contents.load(self)?;
             let (tail, decoded);
@@ -286,7 +287,10 @@ impl Access<'_> {
             if !base_seal.is_empty() {
                 self.cached(Part::Base, segment, base_seal, || self.expand_base(&loaded))?;
             }
-            Ok((Expanded::top(self.shape, base_seal, &items)?, None))
+            if loaded.packed_tail().is_some() {
+                return Ok((Expanded::packed_top(self.shape, base_seal, &items)?, None));
+            }
+            self.expand_top(base_seal, &items)
         })
     }
 
@@ -297,7 +301,7 @@ impl Access<'_> {
     }
 
     pub fn open_page(self, segment: &Segment, base: &Arc<Expanded>, page: NodeRef) -> Result<Nodes, StoreError> {
-        read_budget::enter_page()?;
+        enter_page_of(base)?;
         let pages = base.opened_pages();
         if let Some(nodes) = pages.as_ref().and_then(|pages| pages[page.page_number()].get()) {
             nodes.prefetch();
@@ -336,7 +340,7 @@ impl Access<'_> {
     /// Tells the cache that a base has changed its size. This counts as no further use of the base, and does nothing if that has been evicted.
     fn weigh_again(self, segment: &Segment, base: &Arc<Expanded>) {
         if let pages @ Some(_) = base.opened_pages() {
-            let key = (self.shape.id, Part::Base, place_of(segment));
+            let key = (self.shape.id, if base.is_base { Part::Base } else { Part::Top }, place_of(segment));
             drop(self.storage.cache.replace(key, Cached::part(base.clone(), pages), true));
         }
     }
@@ -423,6 +427,11 @@ impl Access<'_> {
         (self.shape.id, Part::Image, address)
     }
 
+    fn expand_top(self, base_seal: &[u8], tail: &[Item]) -> Result<NewPart, StoreError> {
+        let (top, pages) = Expanded::top(self.shape, base_seal, tail)?;
+        Ok((top, Some(pages)))
+    }
+
     fn expand_base(self, loaded: &Loaded) -> Result<NewPart, StoreError> {
         if let Some(image) = loaded.packed_base().filter(|image| !image.pages().is_empty()) {
             let (base, pages) = Expanded::packed_base(self.shape, image)?;
@@ -477,6 +486,12 @@ impl Access<'_> {
     fn damaged(self) -> StoreError {
         StoreError::Damaged(format!("a segment of table {} does not match its seal", self.shape.table.name))
     }
+}
+
+/// A tail's pages are so small that a read budget counts them all with their top.
+#[inline]
+pub(crate) fn enter_page_of(part: &Expanded) -> Result<(), StoreError> {
+    if part.is_base { read_budget::enter_page() } else { Ok(()) }
 }
 
 /// It tells a segment from the others of its trie, and stays the same from one version to the next.

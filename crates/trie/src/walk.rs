@@ -12,7 +12,7 @@ use crate::{
     interior::{Pins, Tree},
     read_budget,
     segment::Segment,
-    storage::Access,
+    storage::{Access, enter_page_of},
     with_stack,
 };
 use held::Held;
@@ -294,7 +294,7 @@ impl<'a> Walk<'a> {
         if node.kind() != Kind::Page || !self.is_light || part.note_visit(node) > BARE_VISITS_MAX {
             return Ok(None);
         }
-        read_budget::enter_page()?;
+        enter_page_of(part)?;
         self.count_opened(self.access.decode_page(segment, part, node)?)?;
         Ok(part.pre_order(node).and_then(BarePage::new))
     }

@@ -42,9 +42,10 @@ pub enum Kind {
 }
 
 impl Nodes {
-    /// A base, whose pages stay closed unless they are single rows. It also returns how many are closed.
-    pub fn down_to_pages(shape: &Shape, mut items: &[Item]) -> Result<(Self, usize), Malformed> {
-        let (mut builder, mut closed) = (Builder::new(shape), 0);
+    /// A run with its stored seals, beside a base if `base_seal` is not empty. Its pages stay closed unless they are single
+    /// rows. It also returns how many are closed.
+    pub fn down_to_pages(shape: &Shape, base_seal: &[u8], mut items: &[Item]) -> Result<(Self, usize), Malformed> {
+        let (mut builder, mut closed) = (Builder::new(shape, base_seal), 0);
         while let Some(first) = items.first() {
             items.split_off(..usize::from(first.page_rows)).filter(|page| !page.is_empty()).ok_or(Malformed("page"))?;
             builder.join_before(first.fork)?;
@@ -55,8 +56,7 @@ impl Nodes {
                 closed += 1;
             }
         }
-        builder.join_before(0)?;
-        Ok((builder.finish(), closed as usize))
+        Ok((builder.finish()?, closed as usize))
     }
 
     /// The same from the fork, the number of rows and the seal of each page. All of them stay closed.
@@ -64,14 +64,13 @@ impl Nodes {
         shape: &Shape,
         pages: impl Iterator<Item = (u16, u16, &'s [u8])>,
     ) -> Result<(Self, usize), Malformed> {
-        let (mut builder, mut closed) = (Builder::new(shape), 0);
+        let (mut builder, mut closed) = (Builder::new(shape, &[]), 0);
         for (fork, rows, seal) in pages {
             builder.join_before(fork)?;
             builder.closed_page(fork, rows, seal, closed);
             closed += 1;
         }
-        builder.join_before(0)?;
-        Ok((builder.finish(), closed as usize))
+        Ok((builder.finish()?, closed as usize))
     }
 
     /// A page or a tail with all of its nodes, beside a base if `base_seal` is not empty.
@@ -80,22 +79,12 @@ impl Nodes {
         base_seal: &[u8],
         items: impl Iterator<Item = Item<'r>>,
     ) -> Result<Self, Malformed> {
-        let mut builder = Builder::new(shape);
-        if !base_seal.is_empty() {
-            let seal = builder.seals.known(base_seal);
-            builder.push(0, Planned { kind: Kind::Base, rows: 0, seal, left_bytes: 0 }, 0);
-        }
-        let base = builder.subtrees.pop();
+        let mut builder = Builder::new(shape, base_seal);
         for item in items {
             builder.join_before(item.fork)?;
             builder.leaf(&item)?;
         }
-        builder.join_before(0)?;
-        let rows = builder.subtrees.pop().ok_or(Malformed("run: it has no rows"))?;
-        if let Some(base) = base {
-            builder.branch(0, base, rows)?;
-        }
-        Ok(builder.finish())
+        builder.finish()
     }
 
     #[inline]
@@ -146,7 +135,7 @@ impl<'a> NodeRef<'a> {
         &self.bytes[HEADER_BYTES..][..u32::from_le_bytes(self.field(4)) as usize]
     }
 
-    /// How many closed pages of its base come before this one.
+    /// How many closed pages of its part come before this one.
     #[inline]
     pub fn page_number(self) -> usize {
         u32::from_le_bytes(self.field(8)) as usize
@@ -174,6 +163,7 @@ struct Builder<'a> {
     nodes: SmallVec<[Planned; 96]>,
     /// Those that have no parent yet. Their forks ascend from the second on.
     subtrees: SmallVec<[Subtree; 16]>,
+    base: Option<Subtree>,
     bytes: usize,
 }
 
@@ -196,9 +186,17 @@ struct Subtree {
 }
 
 impl<'a> Builder<'a> {
-    #[inline]
-    fn new(shape: &'a Shape) -> Self {
-        Self { seals: SealBatch::new(shape), nodes: SmallVec::new(), subtrees: SmallVec::new(), bytes: 0 }
+    /// Unless `base_seal` is empty, the root will have that base on its left and the leaves on its right.
+    #[inline(always)]
+    fn new(shape: &'a Shape, base_seal: &[u8]) -> Self {
+        let seals = SealBatch::new(shape);
+        let mut builder = Self { seals, nodes: SmallVec::new(), subtrees: SmallVec::new(), base: None, bytes: 0 };
+        if !base_seal.is_empty() {
+            let seal = builder.seals.known(base_seal);
+            builder.push(0, Planned { kind: Kind::Base, rows: 0, seal, left_bytes: 0 }, 0);
+            builder.base = builder.subtrees.pop();
+        }
+        builder
     }
 
     /// Makes the branches that are complete once a leaf with this fork comes next. With 0, that is all of them.
@@ -245,7 +243,12 @@ impl<'a> Builder<'a> {
         self.subtrees.push(Subtree { fork, rows: node.rows, seal: node.seal, bytes: own_bytes as u32 + bytes_below });
     }
 
-    fn finish(mut self) -> Nodes {
+    fn finish(&mut self) -> Result<Nodes, Malformed> {
+        self.join_before(0)?;
+        let rows = self.subtrees.pop().ok_or(Malformed("run: it has no rows"))?;
+        if let Some(base) = self.base {
+            self.branch(0, base, rows)?;
+        }
         self.seals.hash();
         let mut buffer: Arc<[u8]> = iter::repeat_n(0, self.bytes).collect();
         let bytes = Arc::get_mut(&mut buffer).expect("the buffer is not shared yet");
@@ -265,6 +268,6 @@ impl<'a> Builder<'a> {
                 starts.extend([end, end + node.left_bytes as usize]);
             }
         }
-        Nodes(buffer)
+        Ok(Nodes(buffer))
     }
 }
