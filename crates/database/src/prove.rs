@@ -9,6 +9,7 @@ mod quote;
 mod ranges;
 mod ranks;
 mod search;
+mod steps;
 mod subproof;
 mod trie;
 

@@ -1,7 +1,8 @@
 //! What a reader has worked out about one subtree, kept for the next reader with the same subject.
 //!
-//! A memo is given out only for the very subtree that it was made from, so it is never stale. It is filed under its subject
-//! alone, and so replaces the memo of the version before. Most subjects never come again, and keeping their memos would cost
+//! A memo is filed under its subject alone, and so replaces the memo of the version before. A reader is told whether it was
+//! made from the very subtree that the reader has.
+//! Most subjects never come again, and keeping their memos would cost
 //! more than the rest save. So a subject has a memo only once it has been worked out before. A reader that stops for the disk and
 //! starts again has not done that.
 
@@ -14,7 +15,7 @@ use std::{
         atomic::{AtomicU32, Ordering::Relaxed},
     },
 };
-use troth_model::{TrieId, wire};
+use troth_model::{TrieId, seal::HASH_BYTES, wire};
 
 const USUAL_MEMO_BYTES: u64 = 4 << 10;
 /// So many subjects are remembered for each memo that there is room for.
@@ -35,7 +36,7 @@ type Key = (TrieId, u64);
 pub struct Memo<'a> {
     memos: &'a Memos,
     key: Key,
-    /// What a memo for this subject starts with. The seal of its subtree follows. It is empty if the subject is new.
+    /// What a memo for this subject starts with. The hash of its subtree follows. It is empty if the subject is new.
     head: Vec<u8>,
     kept: Option<Arc<[u8]>>,
     mark: u32,
@@ -79,15 +80,16 @@ impl Memo<'_> {
         self.slot.store(self.mark, Relaxed);
     }
 
-    /// What was kept for this subject and this subtree.
-    pub fn get(&self, subtree: Node) -> Option<&[u8]> {
-        self.kept.as_ref()?.strip_prefix(&self.head[..])?.strip_prefix(subtree.seal())
+    /// What was kept for this subject, and whether that was for this subtree.
+    pub fn get(&self, subtree: Node) -> Option<(&[u8], bool)> {
+        let (hash, kept) = self.kept.as_ref()?.strip_prefix(&self.head[..])?.split_at_checked(HASH_BYTES)?;
+        Some((kept, subtree.seal().starts_with(hash)))
     }
 
     /// Keeps `parts`, one after the other. The subject must not be new.
-    pub fn keep(&self, subtree: Node, parts: [&[u8]; 2]) {
+    pub fn keep(&self, subtree: Node, [first, second, third]: [&[u8]; 3]) {
         assert!(!self.is_new(), "a memo must name its subject");
-        let bytes = [&self.head, subtree.seal(), parts[0], parts[1]].concat();
+        let bytes = [&self.head, &subtree.seal()[..HASH_BYTES], first, second, third].concat();
         self.memos.kept.insert(self.key, bytes.into());
     }
 }

@@ -101,6 +101,12 @@ impl<'a> Node<'a> {
         }
     }
 
+    /// Whether the node is a segment, a base, or above the segments.
+    #[inline]
+    pub fn spans_a_base(self) -> bool {
+        !matches!(self.0, Place::InSegment { node, .. } if node.kind() != Kind::Base)
+    }
+
     /// Whether the node is the top of a page, whose other nodes are not at hand.
     #[inline(always)]
     pub fn is_closed_page(self) -> bool {

@@ -9,7 +9,8 @@ use super::{
     plan::{self, Plan},
     prune::{Pruning, Reuse},
     search,
-    subproof::{Recording, Subproof},
+    steps::{Recording, STEPS_BYTES_MAX, Steps},
+    subproof::Subproof,
     trie::{Stop, Trie, unless_over_budget},
 };
 use crate::State;
@@ -106,17 +107,48 @@ impl<'a> Piece<'a> {
         let memo = may_reuse.then(|| Subproof::memo(self.state, &tries, &self.requirement, budget)).flatten();
         let subproof = memo.as_ref().map_or(Ok(None), |memo| Subproof::of(memo, &tries[0], &self.requirement))?;
         if let Some(subproof @ Subproof { top, path, .. }) = &subproof
-            && let Some((last, steps)) = subproof.kept()
+            && let Some((last, earlier, is_current)) = subproof.kept()
         {
             self.requirement.last = last;
-            return self.write(plan, &tries, path, Some(Reuse::Replay { top: *top, steps }), budget, out);
+            if is_current {
+                let reuse = Reuse::Replay { top: *top, steps: earlier.bytes };
+                return self.write(plan, &tries, path, Some(reuse), budget, out);
+            } else if self.write_with_same_rows(plan, &tries, subproof, earlier, budget, out)? {
+                return Ok(Gathered::new());
+            }
+            self.requirement.last = None;
         }
         let (survey, mut recording) = (self.find_last(&tries, budget)?, Recording::default());
-        let reuse = subproof.as_ref().map(|subproof| Reuse::Record { top: subproof.top, recording: &mut recording });
+        let earlier = Steps::default();
+        let reuse =
+            subproof.as_ref().map(|subproof| Reuse::Record { top: subproof.top, recording: &mut recording, earlier });
         let rows = self.write(plan, &tries, &survey, reuse, budget, out)?;
         subproof.iter().for_each(|subproof| subproof.keep(&self.requirement.last, &recording));
         memo.iter().for_each(Memo::note_worked_out);
         Ok(rows)
+    }
+
+    /// Writes the piece if it shows just the rows of the `earlier` steps, whose last row the requirement has. Returns whether it did.
+    fn write_with_same_rows(
+        &self,
+        plan: &Plan,
+        tries: &[Trie],
+        subproof: &Subproof,
+        earlier: Steps,
+        budget: Budget,
+        out: &mut Vec<u8>,
+    ) -> Result<bool, StoreError> {
+        let (start, mut recording) = (out.len(), Recording::default());
+        let reuse = Reuse::Record { top: subproof.top, recording: &mut recording, earlier };
+        let budget = Budget { bytes: budget.bytes.min(2 * STEPS_BYTES_MAX), ..budget };
+        let is_same = unless_over_budget(self.write(plan, tries, &subproof.path, Some(reuse), budget, out))?.is_some()
+            && recording.steps().is_some_and(|steps| steps.shows_the_rows_of(earlier));
+        if is_same {
+            subproof.keep(&self.requirement.last, &recording);
+        } else {
+            out.truncate(start);
+        }
+        Ok(is_same)
     }
 
     fn prove_page(

@@ -10,7 +10,7 @@ use super::{
     frontier::{Finding, Reached, Survey},
     judge::{Judge, Scope},
     piece::Gathered,
-    subproof::{Recording, Step},
+    steps::{Recording, Step, Steps},
     trie::{Stop, Trie},
 };
 pub use page::Unhashed;
@@ -37,8 +37,16 @@ pub struct Pruning<'a, 'out> {
 
 /// What to do with one subtree's [part of the proof](super::subproof).
 pub enum Reuse<'a> {
-    Replay { top: Node<'a>, steps: &'a [u8] },
-    Record { top: Node<'a>, recording: &'a mut Recording },
+    Replay {
+        top: Node<'a>,
+        steps: &'a [u8],
+    },
+    /// The `earlier` steps are those of another version of the subtree, with the same last row.
+    Record {
+        top: Node<'a>,
+        recording: &'a mut Recording,
+        earlier: Steps<'a>,
+    },
 }
 
 /// A node that is still to be written.
@@ -77,26 +85,26 @@ impl<'a> Pruning<'a, '_> {
         let (mut ahead, mut judge) = (SmallVec::<[Ahead; 48]>::new(), Judge::default());
         ahead.push(surveyed.map_or(Ahead { node: top, scope: Scope::UNKNOWN, finding: Finding::Nothing }, known));
         // How many of the nodes ahead come after the subtree that is being recorded.
-        let mut unrecorded = 0;
+        let (mut unrecorded, mut earlier) = (0, Steps::default());
         while let Some(Ahead { node, mut scope, finding }) = ahead.pop() {
             if ahead.len() < unrecorded {
                 self.end_recording();
+            } else if let Some(recording) = &mut self.recording {
+                recording.end_parts(ahead.len() + 1);
             }
             match reuse.take_if(|(Reuse::Replay { top, .. } | Reuse::Record { top, .. })| top.seal() == node.seal()) {
                 Some(Reuse::Replay { steps, .. }) => {
                     self.replay(steps, &mut judge)?;
                     continue;
                 }
-                Some(Reuse::Record { recording, .. }) => (self.recording, unrecorded) = (Some(recording), ahead.len()),
+                Some(Reuse::Record { recording, earlier: steps, .. }) => {
+                    (self.recording, unrecorded, earlier) = (Some(recording), ahead.len(), steps);
+                }
                 None => {}
             }
             let (need, shown) = match finding {
                 // The search opens nothing that lies wholly after the last row.
-                Finding::Opened(left) => {
-                    self.show(proof::weight(node.seal()), None)?;
-                    ahead.extend([known(&survey.0[left + 1]), known(&survey.0[left])]);
-                    continue;
-                }
+                Finding::Opened(_) => (Need::Open, 0),
                 _ if scope.in_piece == Match::None => {
                     judge.skip();
                     (Need::Nothing, 0)
@@ -113,7 +121,22 @@ impl<'a> Pruning<'a, '_> {
                     (need, 0)
                 }
             };
+            if let Some(recording) = &mut self.recording
+                && matches!(need, Need::Open | Need::Everything)
+                && node.spans_a_base()
+            {
+                if let Some(steps) = earlier.below(node) {
+                    recording.copy_part(earlier, node);
+                    self.replay(steps, &mut judge)?;
+                    continue;
+                }
+                recording.begin_part(node, ahead.len());
+            }
             match need {
+                _ if let Finding::Opened(left) = finding => {
+                    self.show(proof::weight(node.seal()), None)?;
+                    ahead.extend([known(&survey.0[left + 1]), known(&survey.0[left])]);
+                }
                 Need::Nothing | Need::Summary => {
                     if need == Need::Summary && self.gathered.is_some() {
                         self.gather_group(judge.decoded(trie, requirement, node)?);
@@ -144,8 +167,9 @@ impl<'a> Pruning<'a, '_> {
 
     #[inline]
     fn end_recording(&mut self) {
-        if let (Some(recording), Some(unhashed)) = (self.recording.take(), &mut self.unhashed) {
-            unhashed.complete_recording(recording.steps_mut());
+        if let Some(recording) = self.recording.take() {
+            recording.end_parts(0);
+            self.unhashed.iter_mut().for_each(|unhashed| unhashed.complete_recording(recording.steps_mut()));
         }
     }
 
@@ -155,12 +179,14 @@ impl<'a> Pruning<'a, '_> {
         while !reader.0.is_empty() {
             let Step { weight, branches, is_sealed, padded, length } = Step::read(&mut reader)?;
             self.spend(weight)?;
+            if !is_sealed && length > 0 {
+                self.writer.write_branches_and_row(branches, padded, length);
+                continue;
+            }
+            (0..branches).try_for_each(|_| self.writer.write(proof::Node::Branch))?;
             if is_sealed {
-                (0..branches).try_for_each(|_| self.writer.write(proof::Node::Branch))?;
                 judge.skip();
                 judge.seal(self.trie, &padded[..length], &mut self.writer)?;
-            } else {
-                self.writer.write_branches_and_row(branches, padded, length);
             }
         }
         Ok(())

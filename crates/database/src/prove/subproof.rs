@@ -6,17 +6,19 @@
 //! memory of the segments that it stands for. The next proof then walks only the path from the root, and needs no search and
 //! no segment.
 //!
-//! A proof codes each node by those before it, so the memo holds the nodes uncoded, and they are written again.
+//! Most writes to that subtree add no row to the answer. So once it has changed, the proof is first written with the same
+//! last row, and takes the memo's steps for each segment and base that is still the same. If it then shows the same rows
+//! as before, that was the right last row.
 //!
 //! ```text
-//! memo = borsh(the last row's cursor) step*
-//! step = varint(the weight of its nodes) varint(twice the branches, and 1 more before a seal) bytes(a row or a seal)
+//! memo = borsh(the last row's cursor) bytes(part*) step*
 //! ```
 
 use super::{
     Budget,
     frontier::{Finding, Reached, Survey},
     judge::{Judge, Scope},
+    steps::{Recording, Steps},
     trie::{Stop, Trie},
 };
 use crate::State;
@@ -28,8 +30,6 @@ use troth_trie::{Memo, Node, Opened};
 
 /// A larger scan would take long to encode, and is seldom asked twice.
 const SCAN_SIZE_MAX: usize = 32;
-/// A longer memo would save less than the many that it evicts.
-const STEPS_BYTES_MAX: usize = 64 << 10;
 /// Only keys that were chosen to be deep make a longer path.
 const PATH_BRANCHES_MAX: usize = 128;
 
@@ -39,26 +39,6 @@ pub struct Subproof<'t> {
     pub top: Node<'t>,
     /// The nodes from the root down to it, and their siblings.
     pub path: Survey<'t>,
-}
-
-/// Branches, and then a row or a sealed node.
-pub struct Step<'a> {
-    /// The [weight](troth_model::proof::weight) of them all.
-    pub weight: usize,
-    pub branches: usize,
-    pub is_sealed: bool,
-    /// The row or the seal is the first `length` of these.
-    pub padded: &'a [u8],
-    pub length: usize,
-}
-
-/// The steps of a proof that is being written.
-#[derive(Default)]
-pub struct Recording {
-    steps: Vec<u8>,
-    /// The branches since the last step, and their weight.
-    branches: usize,
-    weight: usize,
 }
 
 impl<'t> Subproof<'t> {
@@ -106,51 +86,19 @@ impl<'t> Subproof<'t> {
         Ok(Some(Self { memo, top: top.node, path: Survey(path) }))
     }
 
-    /// The scan's last row and the steps of the subtree's proof, if they were kept.
-    pub fn kept(&self) -> Option<(Option<Cursor>, &[u8])> {
-        let mut reader = Reader(self.memo.get(self.top)?);
-        Some((reader.get("last row").ok()?, reader.0))
+    /// The scan's last row and the steps of a proof, if they were kept, and whether they are this subtree's.
+    pub fn kept(&self) -> Option<(Option<Cursor>, Steps<'t>, bool)> {
+        let (bytes, is_current) = self.memo.get(self.top)?;
+        let mut reader = Reader(bytes);
+        let (last, parts) = (reader.get("last row").ok()?, reader.bytes().ok()?.as_chunks().0);
+        Some((last, Steps { parts, bytes: reader.0 }, is_current))
     }
 
     pub fn keep(&self, last: &Option<Cursor>, recording: &Recording) {
-        if (1..=STEPS_BYTES_MAX).contains(&recording.steps.len()) {
-            self.memo.keep(self.top, [&wire::encode(last), &recording.steps]);
+        if let Some(Steps { parts, bytes }) = recording.steps() {
+            let mut head = wire::encode(last);
+            wire::put_varint(&mut head, size_of_val(parts) as u64);
+            self.memo.keep(self.top, [&head, parts.as_flattened(), bytes]);
         }
-    }
-}
-
-impl<'a> Step<'a> {
-    #[inline(always)]
-    pub fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let (weight, shape, length) = (reader.varint()? as usize, reader.varint()? as usize, reader.varint()? as usize);
-        let padded = reader.0;
-        reader.take(length).map(|_| Self { weight, branches: shape / 2, is_sealed: shape % 2 == 1, padded, length })
-    }
-}
-
-impl Recording {
-    pub fn add_branch(&mut self, weight: usize) {
-        self.branches += 1;
-        self.weight += weight;
-    }
-
-    /// Adds so many more branches, and a row or a seal. It stops once the steps are too long to be kept.
-    /// Until then it returns where in them the bytes begin.
-    pub fn add(&mut self, weight: usize, branches: usize, is_sealed: bool, bytes: &[u8]) -> Option<usize> {
-        const USUAL_BYTES: usize = 16 << 10;
-        let Self { steps, .. } = self;
-        let start = (steps.len() <= STEPS_BYTES_MAX).then(|| {
-            steps.reserve(USUAL_BYTES.saturating_sub(steps.len()));
-            wire::put_varint(steps, (self.weight + weight) as u64);
-            wire::put_varint(steps, 2 * (self.branches + branches) as u64 + u64::from(is_sealed));
-            wire::put_bytes(steps, bytes);
-            steps.len() - bytes.len()
-        });
-        (self.branches, self.weight) = (0, 0);
-        start
-    }
-
-    pub fn steps_mut(&mut self) -> &mut [u8] {
-        &mut self.steps
     }
 }
