@@ -35,14 +35,16 @@ pub fn range(start: *const u8, length: usize) {
     }
 }
 
+/// It asks for the first-level cache. With the hint for the second, an AMD EPYC still made a reader wait for many of the lines,
+/// and a row took a tenth longer. See `journal/2027-01-10-blocks-wait-for-memory.md`.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn cache_line(address: *const u8) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     fearless_simd::kernel!(
         #[inline(always)]
         fn prefetch(_token: Sse2, address: *const u8) {
-            _mm_prefetch::<_MM_HINT_T1>(address.cast());
+            _mm_prefetch::<_MM_HINT_T0>(address.cast());
         }
     );
     if let Some(token) = fearless_simd::Level::baseline().as_sse2() {
