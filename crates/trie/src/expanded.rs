@@ -7,14 +7,12 @@
 //! it is [unpacked](Expanded::unpacked) once it proves busy.
 
 mod nodes;
-mod patched;
 mod rows;
 
 pub use nodes::{Kind, NodeRef, Nodes};
 
-use crate::{Shape, columnar::Columnar, prefetch, run::Item, segment::Patch};
-use rows::{Page, RowList, RowSpan, Rows};
-use smallvec::SmallVec;
+use crate::{Shape, columnar::Columnar, prefetch, run::Item};
+use rows::{RowList, RowSpan, Rows};
 use std::sync::{
     Arc, OnceLock, Weak,
     atomic::{AtomicU8, Ordering::Relaxed},
@@ -61,22 +59,10 @@ impl Expanded {
         Ok(Self::with_closed_pages(Nodes::down_to_pages(shape, &[], items)?, Rows::Listed(RowList::new(items)), true))
     }
 
-    /// The same from a packed image, of which it decodes only the pages that `patch` touches.
-    pub fn packed_base(
-        shape: &Shape,
-        image: &Arc<Columnar>,
-        patch: Option<&Patch>,
-    ) -> Result<(Self, Arc<OpenedPages>), Malformed> {
-        let stored = (0..).zip(image.pages()).map(|(number, group)| {
-            (Page::stored(group.rows.start as u16..group.rows.end as u16, group.fork, number), image.seal(group))
-        });
-        let (pages, seals): (Vec<_>, SmallVec<[_; 48]>) = match patch {
-            Some(patch) => patched::pages(shape, image, patch)?.into_iter().unzip(),
-            None => stored.unzip(),
-        };
-        let closed = pages.iter().zip(seals).map(|(page, seal)| (page.fork, page.rows.len() as u16, seal));
-        let nodes = Nodes::of_closed_pages(shape, closed)?;
-        Ok(Self::with_closed_pages(nodes, Rows::packed(image.clone(), pages.into()), true))
+    /// The same from a packed image, of which it decodes no row.
+    pub fn packed_base(shape: &Shape, image: &Arc<Columnar>) -> Result<(Self, Arc<OpenedPages>), Malformed> {
+        let pages = image.pages().iter().map(|page| (page.fork, page.rows.len() as u16, image.seal(page)));
+        Ok(Self::with_closed_pages(Nodes::of_closed_pages(shape, pages)?, Rows::packed(image.clone()), true))
     }
 
     fn with_closed_pages((nodes, closed): (Nodes, usize), rows: Rows, is_base: bool) -> (Self, Arc<OpenedPages>) {

@@ -4,31 +4,23 @@
 //! all end, so the others are skipped without being loaded. [`Layout::read`] defines the bytes.
 
 use crate::{PaddedRow, varint};
-use fearless_simd::{Level, Simd, dispatch, prelude::*, u8x32};
 use troth_model::{
     ColumnId, Layout, Malformed,
-    seal::HASH_BYTES,
     wire::{self, Reader},
 };
 
 const SLOTS_MAX: usize = 16;
 /// The ends of the varints are found in this many bytes at once.
 const WINDOW_BYTES: usize = 64;
-/// A summary is read in pieces of this length, which a hash must not fall short of.
-const CHUNK_BYTES: usize = 32;
-/// These exceed the longest seal of so many slots, and the varints in it.
-const SEAL_BYTES_MAX: usize = 1024;
-const VARINTS_MAX: usize = 128;
+/// It exceeds the longest summary of so many slots.
+const SUMMARY_BYTES_MAX: usize = 1024;
 /// Pieces up to this long are copied as if they were exactly this long, which takes no branch.
 const COPY_BYTES: usize = 32;
 
 /// An encoded summary, and where its fields are. One is reused for many nodes.
 pub struct PackedSummary {
-    level: Level,
-    /// The seal. Its hash, and the bytes after `length`, are arbitrary.
-    bytes: [u8; SEAL_BYTES_MAX + WINDOW_BYTES],
-    /// Twice the place where each varint ends, and 1 more if it is zero.
-    ends: [u16; VARINTS_MAX + CHUNK_BYTES],
+    /// Those after `length` are left over from earlier summaries.
+    bytes: [u8; SUMMARY_BYTES_MAX + WINDOW_BYTES],
     length: usize,
     count: u64,
     slots: [SlotFields; SLOTS_MAX],
@@ -49,53 +41,35 @@ impl PackedSummary {
         layout.slots.len() <= SLOTS_MAX && layout.slots.iter().all(|slot| slot.bytes_kept.is_none())
     }
 
-    /// Replaces what this held by the summary of `seal`. `layout` must [suit](Self::suits).
+    /// Replaces what this held. `layout` must [suit](Self::suits).
     #[inline(always)]
-    pub fn read(&mut self, layout: &Layout, seal: &[u8]) -> Result<(), Malformed> {
-        if !(HASH_BYTES + 1..=SEAL_BYTES_MAX).contains(&seal.len()) {
-            return Err(Malformed("summary"));
-        }
-        dispatch!(self.level, simd => self.find_ends(simd, seal));
-        let end_of = |varint: usize| self.ends[varint % VARINTS_MAX];
-        let (count, mut last) = (self.number_at(HASH_BYTES as u16), 0);
-        for (number, slot) in layout.slots.iter().enumerate() {
-            let mut values = count;
+    pub fn read(&mut self, layout: &Layout, summary: &[u8]) -> Result<(), Malformed> {
+        self.length = summary.len();
+        self.bytes.get_mut(..summary.len()).ok_or(Malformed("summary"))?.copy_from_slice(summary);
+        self.count = Reader(summary).varint()?;
+        let mut fields = Varints::new(&self.bytes);
+        fields.skip();
+        for (slot, found) in layout.slots.iter().zip(&mut self.slots) {
+            let mut values = self.count;
             if slot.nullable {
-                values = values.saturating_sub(self.number_at(end_of(last) / 2));
-                last += 1;
+                values = values.saturating_sub(varint::read(&mut Reader(fields.ahead()))?);
+                fields.skip();
             }
-            let (least_start, has_span) = (end_of(last) / 2, values > 1);
-            last += usize::from(values > 0);
-            let least_end = end_of(last) / 2;
-            last += usize::from(has_span);
-            if slot.summed {
-                last += usize::from(has_span & (end_of(last) % 2 == 0));
+            let least_start = fields.position as u16;
+            if values > 0 {
+                fields.skip();
             }
-            self.slots[number] = SlotFields { least_start, least_end, has_span, has_nulls: values < count };
+            let (least_end, has_span) = (fields.position as u16, values > 1);
+            if has_span {
+                let has_sum = slot.summed && fields.ahead()[0] != 0;
+                fields.skip();
+                if has_sum {
+                    fields.skip();
+                }
+            }
+            *found = SlotFields { least_start, least_end, has_span, has_nulls: values < self.count };
         }
-        (self.length, self.count) = (seal.len(), count);
         Ok(())
-    }
-
-    /// Copies the summary and notes where its varints end, with no jump that depends on their lengths.
-    #[inline(always)]
-    fn find_ends<S: Simd>(&mut self, simd: S, seal: &[u8]) {
-        const USUAL_CHUNKS: usize = 3;
-        let (mut found, mut done) = (0, HASH_BYTES);
-        let doubled_ends = u8x32::from_fn(simd, |place| 2 * (place as u8 + 1));
-        for _ in 0..(seal.len() - HASH_BYTES).div_ceil(CHUNK_BYTES).max(USUAL_CHUNKS) {
-            // The last chunk overlaps what is before it, if only the hash, and so never leaves the seal.
-            let start = done.min(seal.len() - CHUNK_BYTES);
-            let chunk = u8x32::from_slice(simd, &seal[start..][..CHUNK_BYTES]);
-            chunk.store_slice(&mut self.bytes[start..][..CHUNK_BYTES]);
-            let is_end = chunk.simd_lt(0x80) & doubled_ends.simd_gt(2 * (done - start) as u8);
-            let ends = chunk.simd_eq(0).select(doubled_ends + 1, doubled_ends).compress(is_end);
-            let (low, high) = ends.widen();
-            let room = &mut self.ends[found % VARINTS_MAX..][..CHUNK_BYTES];
-            (low.combine(high) + 2 * start as u16).store_slice(room);
-            found += is_end.to_bitmask().count_ones() as usize;
-            done = start + CHUNK_BYTES;
-        }
     }
 
     #[inline]
@@ -123,7 +97,7 @@ impl PackedSummary {
     pub fn code_for_proof(&self, neighbour: &mut [i64], out: &mut Vec<u8>) {
         let mut end = out.len();
         out.resize(end + self.length + neighbour.len() * varint::ROOM_BYTES + COPY_BYTES, 0);
-        let (room, mut copied) = (out.as_mut_slice(), HASH_BYTES);
+        let (room, mut copied) = (out.as_mut_slice(), 0);
         for (&fields, before) in self.slots.iter().zip(neighbour) {
             let Some(least) = self.least(fields) else { continue };
             end += self.copy(copied, fields.least_start.into(), &mut room[end..]);
@@ -158,7 +132,7 @@ impl PackedSummary {
 
 impl Default for PackedSummary {
     fn default() -> Self {
-        Self { level: Level::new(), bytes: [0; _], ends: [0; _], length: 0, count: 0, slots: Default::default() }
+        Self { bytes: [0; _], length: 0, count: 0, slots: Default::default() }
     }
 }
 
@@ -194,10 +168,41 @@ impl<'a> PackedRow<'a> {
     }
 }
 
+/// A position in a sequence of varints.
+struct Varints<'a> {
+    bytes: &'a [u8; SUMMARY_BYTES_MAX + WINDOW_BYTES],
+    position: usize,
+    /// A bit for the last byte of each varint that is still ahead in the window from `window_start`.
+    ends: u64,
+    window_start: usize,
+}
+
+impl<'a> Varints<'a> {
+    #[inline(always)]
+    fn new(bytes: &'a [u8; SUMMARY_BYTES_MAX + WINDOW_BYTES]) -> Self {
+        Self { bytes, position: 0, ends: ends_in(window(bytes, 0)), window_start: 0 }
+    }
+
+    #[inline(always)]
+    fn ahead(&self) -> &'a [u8; WINDOW_BYTES] {
+        window(self.bytes, self.position)
+    }
+
+    #[inline(always)]
+    fn skip(&mut self) {
+        if self.ends == 0 {
+            std::hint::cold_path();
+            (self.ends, self.window_start) = (ends_in(self.ahead()), self.position);
+        }
+        self.position = self.window_start + self.ends.trailing_zeros() as usize + 1;
+        self.ends &= self.ends.wrapping_sub(1);
+    }
+}
+
 /// The remainder changes no position within a summary, and spares a check of bounds.
 #[inline(always)]
-fn window(bytes: &[u8; SEAL_BYTES_MAX + WINDOW_BYTES], start: usize) -> &[u8; WINDOW_BYTES] {
-    bytes[start % SEAL_BYTES_MAX..].first_chunk().expect("a window follows every position")
+fn window(bytes: &[u8; SUMMARY_BYTES_MAX + WINDOW_BYTES], start: usize) -> &[u8; WINDOW_BYTES] {
+    bytes[start % SUMMARY_BYTES_MAX..].first_chunk().expect("a window follows every position")
 }
 
 /// A bit for each byte that ends a varint.
@@ -205,7 +210,7 @@ fn window(bytes: &[u8; SEAL_BYTES_MAX + WINDOW_BYTES], start: usize) -> &[u8; WI
 fn ends_in(window: &[u8; WINDOW_BYTES]) -> u64 {
     #[cfg(target_arch = "x86_64")]
     if let Some(simd) = fearless_simd::Level::baseline().as_sse2() {
-        use fearless_simd::{i8x16, u8x16};
+        use fearless_simd::{i8x16, prelude::*, u8x16};
         let mut continues = 0;
         for (n, chunk) in window.as_chunks::<16>().0.iter().enumerate() {
             let bytes: i8x16<_> = u8x16::from_slice(simd, chunk).bitcast();
@@ -231,6 +236,7 @@ mod tests {
     use troth_model::{
         Cell, Slot, Summary,
         proof::{Node, ProofWriter},
+        seal::HASH_BYTES,
     };
 
     /// The summary of a few rows, some of whose columns have one value throughout.
@@ -260,14 +266,12 @@ mod tests {
             let slot =
                 |n| Slot { column: ColumnId(n), nullable: random.random(), bytes_kept: None, summed: random.random() };
             let layout = Layout { slots: (0..slots).map(slot).collect() };
-            assert!(PackedSummary::suits(&layout) && HASH_BYTES + layout.summary_bytes_max() < SEAL_BYTES_MAX);
+            assert!(PackedSummary::suits(&layout) && layout.summary_bytes_max() < SUMMARY_BYTES_MAX);
             let (mut proof, mut expected, mut decoded) = (Vec::new(), Vec::new(), Summary::default());
             let [mut writer, mut plain_writer] = [&mut proof, &mut expected].map(|out| ProofWriter::new(&layout, out));
             let summaries = Vec::from_iter((0..10).map(|_| random_summary(&layout, &mut random)));
             for summary in &summaries {
-                let seal = [&random.random::<[u8; HASH_BYTES]>(), &summary[..]].concat();
-                packed.level = *crate::vector_levels().choose(&mut random).unwrap();
-                packed.read(&layout, &seal).unwrap();
+                packed.read(&layout, summary).unwrap();
                 layout.read(&mut Reader(summary), &mut decoded).unwrap();
                 assert_eq!(packed.count(), decoded.count);
                 for (n, slot) in layout.slots.iter().enumerate() {
@@ -275,6 +279,7 @@ mod tests {
                     assert_eq!(packed.bounds(n), bounds.least.int().zip(bounds.greatest.int()));
                     assert_eq!(packed.has_nulls(n), bounds.nulls > 0);
                 }
+                let seal = [&[0; HASH_BYTES], &summary[..]].concat();
                 writer.write_sealed_by(&seal, |neighbour, out| packed.code_for_proof(neighbour, out)).unwrap();
                 plain_writer.write(Node::Sealed(&seal)).unwrap();
             }

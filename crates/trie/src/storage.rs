@@ -434,7 +434,7 @@ impl Access<'_> {
 
     fn expand_base(self, loaded: &Loaded) -> Result<NewPart, StoreError> {
         if let Some(image) = loaded.packed_base().filter(|image| !image.pages().is_empty()) {
-            let (base, pages) = Expanded::packed_base(self.shape, image, loaded.contents.patch.as_ref())?;
+            let (base, pages) = Expanded::packed_base(self.shape, image)?;
             return Ok((base, Some(pages)));
         }
         let items = loaded.base(self.shape)?;

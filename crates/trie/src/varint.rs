@@ -40,18 +40,6 @@ pub fn put(buffer: &mut [u8], start: usize, n: u64) -> usize {
 /// The varints of eight numbers: the first eight bytes of each and how many of those count, and the same for the other two.
 #[inline(always)]
 pub fn words<S: Simd>(numbers: u64x8<S>) -> [(u64x8<S>, u64x8<S>); 2] {
-    let (first, second) = zero_padded(numbers);
-    let (continues, is_long) = (first & CONTINUES, first >> 63);
-    let mut counts = continues >> 7;
-    for shift in [8, 16, 32] {
-        counts += counts >> shift;
-    }
-    [(first, (counts & 0xff) + 1 - is_long), (second, is_long + (numbers >> 63))]
-}
-
-/// The same bytes, with zeros after each varint.
-#[inline(always)]
-pub fn zero_padded<S: Simd>(numbers: u64x8<S>) -> (u64x8<S>, u64x8<S>) {
     let mut spread = numbers;
     for (kept, moved, shift) in SPREADING {
         spread = (spread & kept) | (spread & moved) << shift;
@@ -63,18 +51,11 @@ pub fn zero_padded<S: Simd>(numbers: u64x8<S>) -> (u64x8<S>, u64x8<S>) {
     for shift in [8, 16, 32] {
         continues |= continues >> shift;
     }
-    (spread | continues, tops | (numbers >> 63) << 8)
-}
-
-/// The reverse, for well-formed varints that may be followed by anything.
-#[inline(always)]
-pub fn numbers<S: Simd>(first: u64x8<S>, second: u64x8<S>) -> u64x8<S> {
-    let last_bytes = !first & CONTINUES;
-    let mut numbers = first & (last_bytes ^ (last_bytes - 1));
-    for (kept, moved, shift) in SPREADING.into_iter().rev() {
-        numbers = (numbers & kept) | (numbers >> shift) & moved;
+    let mut counts = continues >> 7;
+    for shift in [8, 16, 32] {
+        counts += counts >> shift;
     }
-    last_bytes.simd_eq(0).select(numbers | second << 56, numbers)
+    [(spread | continues, (counts & 0xff) + 1 - is_long), (tops | 1 << 8, is_long + (numbers >> 63))]
 }
 
 #[inline(always)]

@@ -4,6 +4,7 @@ use super::trie::Trie;
 use troth_model::{
     Malformed, Match, Need, Requirement, Summary,
     proof::{self, ProofWriter},
+    seal,
 };
 use troth_trie::{Node, PackedSummary};
 
@@ -75,7 +76,7 @@ impl<'t> Judge<'t> {
     /// The same from that node's seal.
     pub fn packed_of(&mut self, trie: &Trie, seal: &[u8]) -> Result<&PackedSummary, Malformed> {
         if !std::mem::replace(&mut self.is_packed, true) {
-            self.packed.read(trie.layout, seal)?;
+            self.packed.read(trie.layout, seal::summary(seal))?;
         }
         Ok(&self.packed)
     }

@@ -32,7 +32,7 @@ pub fn last_within_limit<'t>(
 
     let (ranker, mut row) = (Ranker::new(order, tries.iter().all(|trie| trie.ranges.is_some())), Cells::new());
     let mut frontier = Frontier::new(tries, requirement, &ranker)?;
-    let mut best = Best { room: limit.max(1), first: Vec::with_capacity(128), full: BinaryHeap::new() };
+    let mut best = Best { room: limit.max(1), rows: BinaryHeap::with_capacity(128) };
     while frontier.rows >= best.vacancies()
         && let Some((ranks, place, first)) = frontier.pop()
         && best.last().is_none_or(|last| ranks <= last)
@@ -77,7 +77,7 @@ pub fn last_within_limit<'t>(
             )?;
         }
     }
-    for Candidate { place, ordinal, .. } in best.first.iter().chain(&best.full) {
+    for Candidate { place, ordinal, .. } in &best.rows {
         let finding = &mut frontier.survey.0[*place as usize].finding;
         let others = if let Finding::Shown(rows) = *finding { rows } else { 0 };
         *finding = Finding::Shown(others | 1 << ordinal);
@@ -88,10 +88,7 @@ pub fn last_within_limit<'t>(
 /// The first rows of those that were offered, as many as there is room for.
 struct Best<'a> {
     room: u64,
-    /// They are in no order until they fill the room, and then move to the heap. Rows mostly come in their order, so each
-    /// would otherwise climb to the heap's top.
-    first: Vec<Candidate<'a>>,
-    full: BinaryHeap<Candidate<'a>>,
+    rows: BinaryHeap<Candidate<'a>>,
 }
 
 /// A row: which subtree of the survey holds it, and how many of that subtree's rows lie to its left.
@@ -104,22 +101,19 @@ struct Candidate<'a> {
 
 impl<'a> Best<'a> {
     fn vacancies(&self) -> u64 {
-        self.room - (self.first.len() + self.full.len()) as u64
+        self.room - self.rows.len() as u64
     }
 
     /// `None` while there is room for more.
     fn last(&self) -> Option<Ranks<'a>> {
-        self.full.peek().map(|last| last.ranks)
+        self.rows.peek().map(|last| last.ranks).filter(|_| self.vacancies() == 0)
     }
 
     #[inline]
     fn offer(&mut self, row: Candidate<'a>) {
-        if self.full.is_empty() {
-            self.first.push(row);
-            if self.vacancies() == 0 {
-                self.full = std::mem::take(&mut self.first).into();
-            }
-        } else if let Some(mut last) = self.full.peek_mut().filter(|last| row < **last) {
+        if self.vacancies() > 0 {
+            self.rows.push(row);
+        } else if let Some(mut last) = self.rows.peek_mut().filter(|last| row < **last) {
             *last = row;
         }
     }

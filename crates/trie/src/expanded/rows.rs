@@ -3,7 +3,7 @@
 use super::{Kind, NodeRef};
 use crate::{
     bits,
-    columnar::{Columnar, Decoded},
+    columnar::{Columnar, Decoded, Group},
     prefetch,
     run::{self, Item},
     scratch::Scratch,
@@ -50,12 +50,10 @@ pub struct PackedRows {
     decoded_bytes: AtomicUsize,
 }
 
-pub struct Page {
+struct Page {
     /// That of its first row.
-    pub fork: u16,
-    /// Which of the image's pages has its rows, unless they were listed from the start.
-    group: u16,
-    pub rows: Range<u16>,
+    fork: u16,
+    rows: Range<u16>,
     /// How many branches above the page have its first row as their leftmost.
     branches: u16,
     list: OnceLock<RowList>,
@@ -69,19 +67,20 @@ pub struct RowSpan<'a> {
 }
 
 impl Rows {
-    pub fn packed(image: Arc<Columnar>, mut pages: Box<[Page]>) -> Self {
+    pub fn packed(image: Arc<Columnar>) -> Self {
+        let groups = image.pages();
+        let closed = |Group { rows, fork, .. }: &Group| Page {
+            fork: *fork,
+            rows: rows.start as u16..rows.end as u16,
+            branches: 0,
+            list: OnceLock::new(),
+        };
+        let mut pages = Box::from_iter(groups.iter().map(closed));
         count_branches(&mut pages, |page| page.fork, |page, branches| page.branches = branches);
-        let mut page_of_row = Vec::with_capacity(pages.last().map_or(0, |last| last.rows.end.into()));
-        let mut decoded_bytes = 0;
-        for (number, page) in (0..).zip(&mut pages) {
-            page_of_row.resize(page.rows.end.into(), number);
-            if let Some(list) = page.list.get_mut() {
-                list.rows[0].branches += page.branches;
-                decoded_bytes += list.memory_bytes();
-            }
-        }
-        let (page_of_row, decoded_bytes) = (page_of_row.into(), decoded_bytes.into());
-        Self::Packed(Box::new(PackedRows { image, pages, page_of_row, decoded_bytes }))
+        let mut page_of_row = Vec::with_capacity(groups.last().map_or(0, |last| last.rows.end));
+        (0..).zip(groups).for_each(|(number, page)| page_of_row.resize(page.rows.end, number));
+        let page_of_row = page_of_row.into();
+        Self::Packed(Box::new(PackedRows { image, pages, page_of_row, decoded_bytes: 0.into() }))
     }
 
     /// The rows below a node. Of packed rows it returns `None` unless they are all in one page, which has been decoded.
@@ -114,9 +113,15 @@ impl Rows {
         }
         let mut rows = Vec::with_capacity(packed.page_of_row.len() + 1);
         let mut bytes = Scratch::<Vec<u8>>::default();
-        for page in &packed.pages {
-            let decoded = page.list.get().is_none().then(|| page.decode(&packed.image)).transpose()?;
-            let list = decoded.as_ref().or(page.list.get()).expect("the page is decoded");
+        for (page, group) in packed.pages.iter().zip(packed.image.pages()) {
+            let decoded;
+            let list = match page.list.get() {
+                Some(list) => list,
+                None => {
+                    decoded = RowList::of_decoded(&packed.image.decode(slice::from_ref(group))?);
+                    &decoded
+                }
+            };
             let span = RowSpan { entries: &list.rows, bytes: &list.bytes };
             let start = bytes.len() as u32;
             rows.extend(span.rows().map(|(row, _)| Row { start: start + row.start, ..*row }));
@@ -131,7 +136,9 @@ impl Rows {
     pub fn candidate(&self, base: Option<NodeRef>, key: &[u8]) -> Result<(&[u8], usize), Malformed> {
         let (list, added_bytes) = match self {
             Self::Listed(list) => (list, 0),
-            Self::Packed(packed) => packed.list(run::descend(packed.pages.iter().map(|page| page.fork), key))?,
+            Self::Packed(packed) => {
+                packed.list(run::descend(packed.image.pages().iter().map(|page| page.fork), key))?
+            }
         };
         let mut rows = 0..list.rows.len() - 1;
         if let (Self::Listed(_), Some(mut node)) = (self, base) {
@@ -178,7 +185,8 @@ impl PackedRows {
         if let Some(list) = page.list.get() {
             return Ok((list, 0));
         }
-        let list = page.decode(&self.image)?;
+        let mut list = RowList::of_decoded(&self.image.decode(slice::from_ref(&self.image.pages()[number]))?);
+        list.rows[0].branches += page.branches;
         let mut added_bytes = 0;
         let list = page.list.get_or_init(|| {
             added_bytes = list.memory_bytes();
@@ -186,24 +194,6 @@ impl PackedRows {
         });
         self.decoded_bytes.fetch_add(added_bytes, Relaxed);
         Ok((list, added_bytes))
-    }
-}
-
-impl Page {
-    /// A page with the rows of the image's page of this number.
-    pub fn stored(rows: Range<u16>, fork: u16, group: u16) -> Self {
-        Self { fork, group, rows, branches: 0, list: OnceLock::new() }
-    }
-
-    pub fn listed(rows: Range<u16>, fork: u16, list: RowList) -> Self {
-        Self { list: list.into(), ..Self::stored(rows, fork, 0) }
-    }
-
-    fn decode(&self, image: &Columnar) -> Result<RowList, Malformed> {
-        let mut list = RowList::of_decoded(&image.decode(slice::from_ref(&image.pages()[usize::from(self.group)]))?);
-        list.rows[0].fork = self.fork;
-        list.rows[0].branches += self.branches;
-        Ok(list)
     }
 }
 

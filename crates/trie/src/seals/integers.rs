@@ -64,12 +64,6 @@ pub fn room_bytes(layout: &Layout) -> usize {
 impl IntegerBounds {
     pub const NO_VALUES: Self = Self { values: 0, least: i64::MAX, greatest: i64::MIN, sum: 0 };
 
-    /// The least value, the greatest, and the low half of the sum.
-    #[inline(always)]
-    pub fn wrapped(&self) -> (i64, i64, i64) {
-        (self.least, self.greatest, self.sum as i64)
-    }
-
     #[inline(always)]
     fn add_bounds(&mut self, values: u64, least: i64, greatest: i64) {
         self.values = self.values.wrapping_add(values);

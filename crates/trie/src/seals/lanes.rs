@@ -215,10 +215,20 @@ mod tests {
     use super::*;
     use rand::prelude::*;
 
+    /// Every width of vector that this processor has.
+    fn levels() -> Vec<Level> {
+        let best = Level::new();
+        #[cfg(target_arch = "x86_64")]
+        let narrower = [best.as_avx2().map(Level::Avx2), best.as_sse4_2().map(Level::Sse4_2)];
+        #[cfg(not(target_arch = "x86_64"))]
+        let narrower = [None];
+        narrower.into_iter().flatten().chain([best, Level::baseline()]).collect()
+    }
+
     #[test]
     fn every_length_beside_any_others_has_the_hash_that_the_blake3_crate_gives() {
         let mut random = StdRng::seed_from_u64(1);
-        for level in crate::vector_levels() {
+        for level in levels() {
             // The lanes are reused, so what an earlier input leaves behind must not matter.
             let mut lanes = Lanes { level, ..Lanes::new() };
             for length in 0..=INPUT_BYTES_MAX {

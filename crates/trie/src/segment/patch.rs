@@ -28,21 +28,11 @@ const USUAL_BYTES_MAX: usize = 1024;
 #[derive(Clone)]
 pub struct Patch(pub Arc<[u8]>);
 
-pub struct PatchParts<'a> {
+struct Parts<'a> {
     /// Positions in the image's base.
-    pub removed: SmallVec<[u64; 8]>,
-    pub added: SmallVec<[&'a [u8]; 8]>,
-    pub changed_pages: Reader<'a>,
-}
-
-impl<'a> PatchParts<'a> {
-    /// The position of a page's first row in the patched base, its number of rows, and its seal.
-    pub fn next_changed_page(pages: &mut Reader<'a>) -> Result<Option<(usize, u16, &'a [u8])>, Malformed> {
-        if pages.0.is_empty() {
-            return Ok(None);
-        }
-        Ok(Some((pages.varint()? as u16 as usize, pages.varint()? as u16, pages.bytes()?)))
-    }
+    removed: SmallVec<[u64; 8]>,
+    added: SmallVec<[&'a [u8]; 8]>,
+    changed_pages: Reader<'a>,
 }
 
 impl Patch {
@@ -94,7 +84,7 @@ impl Patch {
 
     /// Returns the patched base as if it had been read from a run of its own.
     pub fn apply<'a>(&'a self, shape: &Shape, stored: &[Item<'a>]) -> Result<Items<'a>, Malformed> {
-        let PatchParts { removed, added, mut changed_pages } = self.parts()?;
+        let Parts { removed, added, mut changed_pages } = self.parts()?;
         let mut removed = removed.into_iter().peekable();
         let mut kept = Selection::with_capacity(stored.len());
         for (position, &item) in (0..).zip(stored) {
@@ -105,12 +95,14 @@ impl Patch {
         for (position, item) in (0..).zip(items.iter_mut()) {
             item.origin = Some(position);
         }
-        while let Some((position, rows, seal)) = PatchParts::next_changed_page(&mut changed_pages)? {
+        while !changed_pages.0.is_empty() {
+            let position = changed_pages.varint()? as u16 as usize;
+            let rows = changed_pages.varint()? as u16;
             let Some([first, rest @ ..]) = items.get_mut(position..position + usize::from(rows)) else {
                 return Err(Malformed("patch"));
             };
             first.page_rows = rows;
-            first.page_seal = seal;
+            first.page_seal = changed_pages.bytes()?;
             for item in rest {
                 item.page_rows = 0;
             }
@@ -125,7 +117,7 @@ impl Patch {
         key: &[u8],
         stored: Option<(usize, &'a [u8])>,
     ) -> Result<Option<&'a [u8]>, Malformed> {
-        let PatchParts { removed, added, .. } = self.parts()?;
+        let Parts { removed, added, .. } = self.parts()?;
         let mut keys = Keys::new(shape);
         for row in added {
             if keys.of(row)? == key {
@@ -135,10 +127,10 @@ impl Patch {
         Ok(stored.filter(|&(position, _)| !removed.contains(&(position as u64))).map(|(_, row)| row))
     }
 
-    pub fn parts(&self) -> Result<PatchParts<'_>, Malformed> {
+    fn parts(&self) -> Result<Parts<'_>, Malformed> {
         let mut reader = Reader(&self.0);
         let removed = (0..reader.varint()?).map(|_| reader.varint()).collect::<Result<_, _>>()?;
         let added = (0..reader.varint()?).map(|_| reader.bytes()).collect::<Result<_, _>>()?;
-        Ok(PatchParts { removed, added, changed_pages: reader })
+        Ok(Parts { removed, added, changed_pages: reader })
     }
 }
