@@ -2,7 +2,7 @@
 //!
 //! A proof needs no seal for a row that it shows, nor for any node above one, and it needs no hash until it is complete. So
 //! a reader seals only the subtrees that it may hide, and hashes those of all its pages together, which fills the
-//! processor's vectors. That takes about a third as long as making all of a page's nodes, and adds nothing to the cache.
+//! processor's vectors. That is quicker than making all of a page's nodes, and adds nothing to the cache.
 //! Like rows that are shown whole, these are checked only by their image's checksum.
 
 use crate::{
