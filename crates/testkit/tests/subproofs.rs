@@ -92,6 +92,8 @@ fn a_popular_scan_opens_no_segment_until_its_own_rows_change() {
     assert_eq!(chain.write(0, "INSERT INTO t VALUES (-1, 0, 600, 1, '')"), Ending::Committed);
     assert_eq!(opened_bytes(&chain), 0);
     assert_eq!(chain.write(0, "INSERT INTO t VALUES (-2, 1, 600, 1, '')"), Ending::Committed);
+    assert_eq!(opened_bytes(&chain), 0);
+    assert_eq!(chain.write(0, "INSERT INTO t VALUES (-3, 1, 600, 364, '')"), Ending::Committed);
     assert!(opened_bytes(&chain) > 0);
     assert_eq!(opened_bytes(&chain), 0);
 }
