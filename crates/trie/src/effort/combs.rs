@@ -85,7 +85,10 @@ impl Forecast {
     }
 
     /// Does what [`Self::regroup`] would, and returns true, if the route shows that the run of links has no comb. Otherwise it
-    /// changes nothing.
+    /// changes nothing. Servers differ in which keys have routes, so any difference between the two would fork the charges.
+    ///
+    /// Every segment weighs less than [`SEGMENT_WEIGHT`], and any other child counts as that much unless it is a light branch. So
+    /// the run goes on for just as long as its steps have a segment as a child.
     pub(super) fn try_regroup_by(&mut self, route: Route) -> bool {
         let run = || route.steps().take_while(|step| step.has_segment);
         if route.steps().next().is_none_or(|last| self.regrouped.contains(&last.id)) {
