@@ -6,6 +6,7 @@ mod answers;
 mod app;
 mod backups;
 mod bad_input;
+mod batches;
 #[cfg(target_os = "linux")]
 mod behind;
 mod bench;
@@ -124,6 +125,8 @@ mod surrounded;
 mod sync_anchor;
 mod sync_liars;
 mod sync_resumption;
+#[cfg(target_os = "linux")]
+mod threads;
 mod tls;
 mod transactions;
 mod versions;
