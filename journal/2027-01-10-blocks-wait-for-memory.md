@@ -9,7 +9,7 @@ summary: A prefetch hint that was often lost, the allocator's free lists and a s
 
 On twelve machines a block of 1,250 rows took 119 to 180 ms at the median, and execution took 0.85 to 1 core. The aim was 80 ms and much less CPU, with the same roots and charges.
 
-Profiles by function had always been flat. One by instruction was not. A single load in the allocator took 4%, and the next eleven were mostly in code whose memory had just been prefetched.
+Profiles by function had always been flat. One by instruction was not. A single load in the allocator took 4%, and several of the next were in code whose memory had just been prefetched.
 On four threads, the statements' own thread then took over half of a block's time.
 
 ## How it was measured
@@ -17,7 +17,20 @@ On four threads, the statements' own thread then took over half of a block's tim
 A scratch program, not kept, ran the same blocks over a load of `troth measure --ids random --history` with the default views, and saved after every twelfth. It never synced, and its reads came from the system's cache.
 All builds were of the profile `daily`, and reached the same roots. Figures are *measured*, in µs of CPU for a row with its share of saving.
 
-QUIET
+## All together
+
+**These were not run on a quiet machine, and no real server was timed.** The host was a crowded AMD EPYC. On four threads the builds ran in turn, with each thread held to a core. On one they shared a core at the same time.
+
+| Run | Before | After |
+|---|--:|--:|
+| 8M rows, four threads: ms for the median block of 1,250 | 112, 108, 101 | **76, 71, 68** |
+| The same, µs for a row | 250, 238, 222 | 208, 196, 195 |
+| 8M rows, one thread: µs for a row | 179, 207, 162 | 142, 167, 121 |
+| The same, a few minutes earlier | 149, 203, 171 | 132, 178, 146 |
+| 1.5M rows from another seed, one thread | 135, 111, 108 | 107, 94, 92 |
+| The same in blocks of 25 | 301, 291, 298 | 261, 241, 243 |
+
+So a block takes a third less time, and a row 11 to 25% less CPU. That would bring 119 ms to about 80 (*computed*), and would not be enough for 180.
 
 ## What each change gained
 
@@ -73,5 +86,5 @@ Folding less often, or keeping the seals of a tail's branches, would save more. 
 
 ## How it is tested
 
-`merging_halfway` compares roots and charges on one, three and eight threads, with updates, rollbacks and a scan that meets the early merge. `unpaid_reads` checks that the groups of deleted rows are announced to the disk.
-`routes_change_no_effort_and_no_look_up` passed on 500 seeds. It fails if pricing by route overlooks a comb. It still passes without the fallback for light branches, or if the run's links are not noted, so those two rest on reading the code.
+`merging_halfway` compares roots and charges on one, three and eight threads, with updates, rollbacks and a scan that meets the early merge. It fails if that merge loses a change. `unpaid_reads` checks that the groups of deleted rows are announced to the disk.
+`routes_change_no_effort_and_no_look_up` passed on 500 seeds. It fails if pricing by route overlooks a comb. It still passes without the fallback for light branches (32 seeds), or if the run's links are not noted (400 seeds). So those two rest on reading the code.
