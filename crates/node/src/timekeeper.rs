@@ -49,6 +49,9 @@ const SPACING_LIFE: Duration = Duration::from_secs(10);
 /// Each batch takes several signatures here and at the peers. So batches are also spaced out for this long after it has
 /// had to refuse new clients.
 const OVERLOAD_LIFE: Duration = Duration::from_secs(2);
+/// A batch takes about as much time and as many packets as five queries. Once so many nonces wait, spacing it out further would
+/// save a few percent, and make each of them wait. See `journal/2027-01-10-what-a-query-waits-for.md`.
+const AMPLE_BATCH: usize = 48;
 /// For so long after a round has found no quorum, later ones prove the stall without waiting for one.
 const NO_QUORUM_LIFE: Duration = Duration::from_millis(500);
 /// It starts to look for a quorum this soon, so that the crowd need not wait when the proof is due. Each query that waited
@@ -166,7 +169,8 @@ impl Timekeeper {
                 biased;
                 () = &mut pause => {
                     self.age_rounds(beat, &clock, &mut to_peers);
-                    held_for = held_for.saturating_sub(beat);
+                    let is_ample = wishes.len() >= AMPLE_BATCH && self.proof_left().is_zero();
+                    held_for = if is_ample { Duration::ZERO } else { held_for.saturating_sub(beat) };
                     if !held_for.is_zero() {
                         pause.set(clock.sleep(beat).fuse());
                         continue;

@@ -74,6 +74,29 @@ fn a_server_that_leans_on_another_site_soon_gets_over_its_loss() {
     assert!(cost.percentile(99) < 2 * ROUND_TRIP && cost.percentile(100) < 3 * ROUND_TRIP);
 }
 
+#[test]
+fn a_server_that_holds_back_visitors_spaces_out_only_small_batches() {
+    Simulation::run(3, 12, async |simulation| {
+        simulation.form_sites(3).await;
+        let service = simulation.service(0).clone();
+        service.states.reached(Height(2)).await;
+        for (nonces_each_step, is_spaced) in [(1, true), (16, false)] {
+            let (mut waiting, mut longest) = (Vec::new(), Duration::ZERO);
+            for step in 0..750 {
+                service.status.note_overload();
+                let nonces = (0..nonces_each_step).map(|number| Nonce([number; 32]));
+                waiting.extend(nonces.map(|nonce| (simulation.now(), Box::pin(service.readings.read_time(nonce)))));
+                simulation.wait(4 * MS).await;
+                waiting.retain_mut(|(_, reading)| reading.now_or_never().map(Result::unwrap).is_none());
+                if let Some((sent, _)) = waiting.first().filter(|_| step >= 250) {
+                    longest = longest.max(simulation.now().since(*sent));
+                }
+            }
+            assert!(if is_spaced { longest > ROUND_TRIP } else { longest < ROUND_TRIP / 2 }, "{longest:?}");
+        }
+    });
+}
+
 fn assert_few_are_late(cost: &Cost) {
     assert!(cost.percentile(99) < ROUND_TRIP * 3 / 2 && cost.percentile(100) < ROUND_TRIP * 9 / 4);
 }
