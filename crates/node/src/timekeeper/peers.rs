@@ -7,8 +7,9 @@ use std::time::Duration;
 
 /// A stamp is overdue once it has taken this much longer than its peer's least.
 const OVERDUE: Duration = Duration::from_millis(60);
-/// A peer that answers sooner is near. If it then takes longer, even once, it is doubted.
+/// A peer that answers sooner is near. It is doubted if it then takes longer than a stand-in would have, even once.
 const NEAR: Duration = Duration::from_millis(20);
+const LAPSE_MAX: Duration = Duration::from_millis(100);
 /// Between near and far, so that a stranger is tried before a far peer, and is not relied on.
 const FIRST_PACE: Duration = Duration::from_millis(40);
 const USELESS_PACE: Duration = Duration::from_secs(2);
@@ -23,6 +24,8 @@ pub struct Peers {
     peers: Vec<Peer>,
     faults: usize,
     rounds: u64,
+    /// What the quickest peer beyond f takes at best. Asking it in advance would not help with a shorter lapse.
+    stand_in: Duration,
 }
 
 struct Peer {
@@ -46,12 +49,15 @@ pub struct Plan {
 impl Peers {
     pub fn new(own: u16, servers: u16, faults: usize) -> Self {
         let peer = |server| Peer { server, pace: FIRST_PACE, least: None, doubted_until: 0 };
-        Self { peers: (own + 1..servers).chain(0..own).map(peer).collect(), faults, rounds: 0 }
+        Self { peers: (own + 1..servers).chain(0..own).map(peer).collect(), faults, rounds: 0, stand_in: NEAR }
     }
 
     pub fn plan(&mut self) -> Plan {
         self.rounds += 1;
         let mut quickest = Vec::from_iter(&self.peers);
+        let mut leasts = Vec::from_iter(self.peers.iter().map(|peer| peer.least.unwrap_or(NEAR)));
+        leasts.sort_unstable();
+        self.stand_in = leasts.get(self.faults).map_or(NEAR, |&least| least.clamp(NEAR, LAPSE_MAX));
         quickest.sort_by_key(|peer| peer.pace);
         let is_reliable = |peer: &&Peer| peer.pace < NEAR && peer.doubted_until < self.rounds;
         let mut chosen = Vec::from_iter(quickest.iter().copied().filter(is_reliable).take(self.faults));
@@ -106,7 +112,8 @@ impl Peers {
     /// A peer is at least as slow as its oldest unanswered question.
     pub fn still_silent(&mut self, server: u16, after: Duration) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.server == server) {
-            if peer.pace <= NEAR && after > NEAR {
+            let is_near = peer.pace <= NEAR || peer.least.is_some_and(|least| least <= NEAR);
+            if is_near && peer.pace <= self.stand_in && after > self.stand_in {
                 peer.doubted_until = self.rounds + DOUBT_ROUNDS;
             }
             peer.pace = peer.pace.max(after);
@@ -136,6 +143,21 @@ mod tests {
         let mut peers = Peers::new(0, 12, 3);
         (0..220).for_each(|n| peers.answered(1 + n % 11, 30 * MS * u32::from(1 + n % 11), Duration::ZERO));
         peers
+    }
+
+    #[test]
+    fn a_neighbour_is_doubted_only_for_a_lapse_in_which_another_site_could_have_answered() {
+        for (lapse_ms, asked) in [(0, 4), (60, 4), (90, 7)] {
+            let mut peers = Peers::new(0, 12, 3);
+            let all_answer = |peers: &mut Peers| {
+                let pace = |server| if server <= 3 { MS } else { 80 * MS };
+                (0..110).for_each(|n| peers.answered(1 + n % 11, pace(1 + n % 11), Duration::ZERO));
+                peers.plan().first.len()
+            };
+            all_answer(&mut peers);
+            (0..=lapse_ms).step_by(10).for_each(|ms| peers.still_silent(1, ms * MS));
+            assert_eq!(all_answer(&mut peers), asked, "after a lapse of {lapse_ms} ms");
+        }
     }
 
     #[test]
