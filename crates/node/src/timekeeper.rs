@@ -36,7 +36,7 @@ use round::{CAPPED_AGE_MS, Chain, Round};
 
 /// The pause after each batch. A lone nonce goes at once, and under load batches form by themselves.
 const BEAT: Duration = Duration::from_millis(10);
-/// The pause of a busy server with no core to spare and near peers, whose clients have no long round trip to wait for as well.
+/// The pause of a busy server with no core to spare. If its clients have a long round trip to wait for as well, it takes a crowd.
 const LONG_BEAT: Duration = Duration::from_millis(20);
 /// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
 /// that came just after another would wait a whole beat on a server with nothing to do.
@@ -188,7 +188,7 @@ impl Timekeeper {
             };
             let batch =
                 Vec::from_iter(first.into_iter().chain(iter::from_fn(|| wishes.try_recv().ok())).take(BATCH_MAX));
-            let is_busy = batch.len() > 1 && spare_batches == 0;
+            let (is_busy, is_crowd) = (batch.len() > 1 && spare_batches == 0, batch.len() >= AMPLE_BATCH);
             if batch.is_empty() {
                 spare_batches = SPARE_BATCHES_MAX.min(spare_batches + 1);
             } else {
@@ -200,16 +200,16 @@ impl Timekeeper {
             if !pause.is_terminated() {
                 spare_batches -= 1;
             } else if !self.rounds.is_empty() {
-                beat = if is_busy { self.busy_beat() } else { BEAT };
+                beat = if is_busy { self.busy_beat(is_crowd) } else { BEAT };
                 pause.set(clock.sleep(beat).fuse());
             }
         }
     }
 
     /// Smaller batches take more packets too, so a link that has lately been full rules them out.
-    fn busy_beat(&self) -> Duration {
+    fn busy_beat(&self, is_crowd: bool) -> Duration {
         let has_room = self.status.has_spare_core() && self.spacing_left.is_zero() && !self.status.link_is_full();
-        if !has_room && self.peers.are_enough_near() { LONG_BEAT } else { BEAT }
+        if !has_room && (is_crowd || self.peers.are_enough_near()) { LONG_BEAT } else { BEAT }
     }
 
     fn begin_round(
