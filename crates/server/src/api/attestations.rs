@@ -20,8 +20,8 @@ use troth_node::Status;
 
 use crate::{membership::roster::Roster, transport::routing::Response};
 
-/// The pause after each batch, which bounds the calls that a publisher gets from one server.
-const BEAT: Duration = Duration::from_millis(5);
+/// The pause after each batch, which bounds the calls that a publisher gets from one server. A time reading waits as long.
+const BEAT: Duration = Duration::from_millis(10);
 /// The pause of a server that has no core to spare. Its time readings wait as long, and a reply needs both.
 const LONG_BEAT: Duration = Duration::from_millis(20);
 const BATCH_MAX: usize = 4096;
