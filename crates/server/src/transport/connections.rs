@@ -25,9 +25,9 @@ use super::{
     head::{Framing, Head, Persistence},
     metrics::RequestTimer,
     problem::Refused,
+    rounds::Hosted,
     routing::{Admission, Handler, Request, Response},
     stream::Stream,
-    threads::Hosted,
     tls::Acceptor,
     validators::Validators,
 };
