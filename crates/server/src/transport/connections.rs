@@ -170,7 +170,7 @@ impl Connection {
         let here = placement.thread;
         while Box::pin(self.exchange(stream, early_reading.take())).await? != Persistence::Close {
             if stream.buffer_bytes() == 0 {
-                self.slot.note_idle();
+                stream.note_idle();
                 stream.readable().await?;
                 placement = self.threads.balancer.place_again(placement, self.thread.table.open());
                 if placement.thread != here {
