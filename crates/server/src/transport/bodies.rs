@@ -6,8 +6,7 @@ use axum::{
     body::Bytes,
     http::{HeaderValue, header::TRANSFER_ENCODING},
 };
-use futures::poll;
-use std::{io, pin::pin, task::Poll};
+use std::io;
 use tokio::task::yield_now;
 use troth_model::Submission;
 
@@ -76,7 +75,7 @@ pub async fn send(
     send_start(stream, response, persistence, slot).await?;
     let rest = rest.await;
     slot.note_sending(stream.buffer_bytes());
-    stream.send(if rest.is_empty() { chunk(&[]) } else { [chunk(&rest), chunk(&[])].concat() }).await
+    stream.send(&if rest.is_empty() { chunk(&[]) } else { [chunk(&rest), chunk(&[])].concat() }).await
 }
 
 /// An empty one ends the body.
@@ -95,19 +94,15 @@ async fn send_start(stream: &mut Stream, response: Response, persistence: Persis
         }
     };
     let mut steps = response.body.chunks(STEP_BYTES);
-    {
-        let mut first = pin!(stream.send(head::encode(&response, persistence, steps.next().unwrap_or_default())));
-        match poll!(&mut first) {
-            Poll::Ready(sent) => sent?,
-            Poll::Pending => {
-                note_progress();
-                first.await?;
-            }
-        }
+    let unsent =
+        stream.begin_send(|bytes| head::encode(&response, persistence, steps.next().unwrap_or_default(), bytes))?;
+    if !unsent.is_empty() {
+        note_progress();
+        stream.end_send(&{ unsent }).await?;
     }
     for (number, step) in (1..).zip(steps) {
         note_progress();
-        stream.send(step.into()).await?;
+        stream.send(step).await?;
         if number % STEPS_AT_ONCE == 0 {
             yield_now().await;
         }

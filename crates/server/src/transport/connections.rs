@@ -283,7 +283,7 @@ impl Connection {
         if !has_arrived {
             self.slot.note_partial_message();
             if head.expects_continue {
-                stream.send(b"HTTP/1.1 100 Continue\r\n\r\n".into()).await?;
+                stream.send(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
             }
         }
         bodies::receive(stream, head.framing, &self.slot, &self.caller).await

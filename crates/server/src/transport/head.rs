@@ -10,8 +10,6 @@ use troth_model::Reply;
 use super::{bodies::UNCHARGED_BYTES_MAX, routing::Response};
 
 const HEADERS_MAX: usize = 100;
-/// Enough for the head of any usual response.
-const RESPONSE_HEAD_BYTES: usize = 256;
 
 /// All that the server uses of a request's head.
 #[derive(Debug, PartialEq)]
@@ -111,10 +109,9 @@ fn decimal(digits: &[u8]) -> Option<u64> {
     str::from_utf8(digits).ok().filter(|digits| !digits.starts_with('+'))?.parse().ok()
 }
 
-/// Returns the head of `response`, followed by `body_start`. Every response is [readable by any page](super::cors).
-pub fn encode(response: &Response, persistence: Persistence, body_start: &[u8]) -> Vec<u8> {
+/// Appends the head of `response`, followed by `body_start`. Every response is [readable by any page](super::cors).
+pub fn encode(response: &Response, persistence: Persistence, body_start: &[u8], bytes: &mut Vec<u8>) {
     let Response { status, headers, body, .. } = response;
-    let mut bytes = Vec::with_capacity(RESPONSE_HEAD_BYTES + body_start.len());
     let mut line = |parts: &[&[u8]]| {
         parts.iter().for_each(|part| bytes.extend_from_slice(part));
         bytes.extend_from_slice(b"\r\n");
@@ -140,7 +137,6 @@ pub fn encode(response: &Response, persistence: Persistence, body_start: &[u8]) 
     }
     line(&[]);
     bytes.extend_from_slice(body_start);
-    bytes
 }
 
 #[cfg(test)]

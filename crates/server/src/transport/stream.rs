@@ -4,6 +4,7 @@
 use futures::poll;
 use socket2::SockRef;
 use std::{
+    cell::Cell,
     io::{self, ErrorKind, Read, Write},
     pin::pin,
     sync::Arc,
@@ -25,6 +26,11 @@ use super::{
 };
 
 const READ_BYTES: usize = 8 << 10;
+
+thread_local! {
+    /// A step of a reply before and after its encryption. Unlike fresh memory, these are in the processor's cache.
+    static OUTGOING: Cell<(Vec<u8>, Vec<u8>)> = const { Cell::new((Vec::new(), Vec::new())) };
+}
 
 pub struct Stream {
     socket: TcpStream,
@@ -158,12 +164,32 @@ impl Stream {
         }
     }
 
-    pub async fn send(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
-        if let Some(session) = &mut self.session {
-            bytes = session.encrypt(&bytes)?;
-        }
+    pub async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let unsent = self.begin_send(|plaintext| plaintext.extend_from_slice(bytes))?;
+        self.end_send(&unsent).await
+    }
+
+    /// Sends what `write` appends, as far as the socket takes that at once. The rest must be given to [`Self::end_send`].
+    pub fn begin_send(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> io::Result<Vec<u8>> {
+        let (mut plaintext, mut records) = OUTGOING.take();
+        write(&mut plaintext);
+        let bytes = match &mut self.session {
+            Some(session) => session.encrypt(&plaintext, &mut records).map(|()| &records)?,
+            None => &plaintext,
+        };
         self.memory.note_growth(&self.socket);
-        self.socket.write_all(&bytes).await
+        let unsent = match self.socket.try_write(bytes) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => bytes.clone(),
+            sent => bytes[sent?..].to_vec(),
+        };
+        plaintext.clear();
+        records.clear();
+        OUTGOING.set((plaintext, records));
+        Ok(unsent)
+    }
+
+    pub async fn end_send(&mut self, unsent: &[u8]) -> io::Result<()> {
+        self.socket.write_all(unsent).await
     }
 
     pub fn note_idle(&mut self) {
@@ -207,7 +233,7 @@ impl Stream {
         let incoming = match read {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            read => &buffer[..read?],
+            read => &mut buffer[..read?],
         };
         let Some(session) = &mut self.session else {
             self.received.extend_from_slice(incoming);

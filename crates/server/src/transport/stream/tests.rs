@@ -91,7 +91,7 @@ async fn a_large_message_passes_both_ways_whatever_its_records_and_however_it_is
                     }
                 }
             }
-            stream.send(received).await.unwrap();
+            stream.send(&received).await.unwrap();
             assert_eq!(stream.buffer_bytes(), 0);
         };
         assert!(tokio::join!(ask, echo).0 == message);

@@ -57,13 +57,17 @@ impl Session {
 
     /// Takes bytes from the socket, and appends their content to `plaintext`. If they complete a hello that announces a
     /// nonce, it returns that.
-    pub fn decrypt(&mut self, incoming: &[u8], plaintext: &mut Vec<u8>) -> io::Result<Option<Nonce>> {
-        self.undecrypted.reserve_exact(incoming.len());
-        self.undecrypted.extend_from_slice(incoming);
-        let advanced = self.advance(plaintext, &[]);
+    pub fn decrypt(&mut self, incoming: &mut [u8], plaintext: &mut Vec<u8>) -> io::Result<Option<Nonce>> {
+        let mut earlier = mem::take(&mut self.undecrypted);
+        let records = if earlier.is_empty() {
+            incoming
+        } else {
+            earlier.extend_from_slice(incoming);
+            &mut earlier
+        };
+        let used = advance(&mut self.connection, records, plaintext, &[], &mut self.outgoing);
         let nonce = ANNOUNCED_NONCE.take();
-        advanced?;
-        self.undecrypted.shrink_to_fit();
+        self.undecrypted = records[used?..].to_vec();
         if self.undecrypted.len() > UNDECRYPTED_BYTES_MAX {
             Err(invalid("a TLS message is too long"))
         } else {
@@ -71,50 +75,57 @@ impl Session {
         }
     }
 
-    /// Returns the records that carry `plaintext`. The handshake must have ended.
-    pub fn encrypt(&mut self, plaintext: &[u8]) -> io::Result<Vec<u8>> {
+    /// Appends the records that carry `plaintext`. The handshake must have ended.
+    pub fn encrypt(&mut self, plaintext: &[u8], records: &mut Vec<u8>) -> io::Result<()> {
+        records.extend(self.take_outgoing());
         // Nothing is received here, since `decrypt` leaves no whole record behind.
-        self.advance(&mut Vec::new(), plaintext)?;
-        Ok(self.take_outgoing())
-    }
-
-    /// Processes every whole record that has arrived, and then encrypts `to_send`.
-    fn advance(&mut self, received: &mut Vec<u8>, to_send: &[u8]) -> io::Result<()> {
-        let outgoing = &mut self.outgoing;
-        let mut is_done = false;
-        while !is_done {
-            let UnbufferedStatus { mut discard, state } = self.connection.process_tls_records(&mut self.undecrypted);
-            match state {
-                Ok(ConnectionState::ReadTraffic(mut traffic)) => {
-                    while let Some(record) = traffic.next_record().transpose().map_err(invalid)? {
-                        discard += record.discard;
-                        received.extend_from_slice(record.payload);
-                    }
-                }
-                Ok(ConnectionState::EncodeTlsData(data)) => append_encoded(data, outgoing)?,
-                Ok(ConnectionState::TransmitTlsData(data)) => data.done(),
-                Ok(ConnectionState::BlockedHandshake) => is_done = true,
-                Ok(ConnectionState::WriteTraffic(traffic)) => {
-                    append_encrypted(traffic, to_send, outgoing)?;
-                    is_done = true;
-                }
-                // Early data is never offered, so the other states all mean that the client has closed the session.
-                Ok(_) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Err(error) => {
-                    // The alert may wait behind the first records of the handshake.
-                    while self.connection.wants_write()
-                        && let Ok(ConnectionState::EncodeTlsData(alert)) =
-                            self.connection.process_tls_records(&mut self.undecrypted).state
-                    {
-                        append_encoded(alert, outgoing)?;
-                    }
-                    return Err(invalid(error));
-                }
-            }
-            self.undecrypted.drain(..discard);
-        }
+        let used = advance(&mut self.connection, &mut self.undecrypted, &mut Vec::new(), plaintext, records)?;
+        self.undecrypted.drain(..used);
         Ok(())
     }
+}
+
+/// Processes every whole record that has arrived, and then encrypts `to_send`. Returns how many bytes of `records` it is done with.
+fn advance(
+    connection: &mut UnbufferedServerConnection,
+    records: &mut [u8],
+    received: &mut Vec<u8>,
+    to_send: &[u8],
+    outgoing: &mut Vec<u8>,
+) -> io::Result<usize> {
+    let (mut is_done, mut used) = (false, 0);
+    while !is_done {
+        let UnbufferedStatus { mut discard, state } = connection.process_tls_records(&mut records[used..]);
+        match state {
+            Ok(ConnectionState::ReadTraffic(mut traffic)) => {
+                while let Some(record) = traffic.next_record().transpose().map_err(invalid)? {
+                    discard += record.discard;
+                    received.extend_from_slice(record.payload);
+                }
+            }
+            Ok(ConnectionState::EncodeTlsData(data)) => append_encoded(data, outgoing)?,
+            Ok(ConnectionState::TransmitTlsData(data)) => data.done(),
+            Ok(ConnectionState::BlockedHandshake) => is_done = true,
+            Ok(ConnectionState::WriteTraffic(traffic)) => {
+                append_encrypted(traffic, to_send, outgoing)?;
+                is_done = true;
+            }
+            // Early data is never offered, so the other states all mean that the client has closed the session.
+            Ok(_) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) => {
+                // The alert may wait behind the first records of the handshake.
+                while connection.wants_write()
+                    && let Ok(ConnectionState::EncodeTlsData(alert)) =
+                        connection.process_tls_records(&mut records[used..]).state
+                {
+                    append_encoded(alert, outgoing)?;
+                }
+                return Err(invalid(error));
+            }
+        }
+        used += discard;
+    }
+    Ok(used)
 }
 
 /// The first call only asks how much room is needed.
