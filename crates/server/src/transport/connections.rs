@@ -6,8 +6,15 @@ use axum::{
     http::{Method, StatusCode},
     response::IntoResponse,
 };
-use std::{io, pin::pin, sync::Arc};
-use tokio::{runtime::Handle, sync::OwnedSemaphorePermit};
+use futures::poll;
+use std::{
+    io,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
+use tokio::{runtime::Handle, sync::OwnedSemaphorePermit, time::sleep};
 
 use super::{
     admission::{
@@ -37,6 +44,9 @@ use super::{
 const OPEN_PER_ACCEPTED: usize = 128;
 /// More handshakes in a row would delay the thread's other clients.
 const USUAL_BATCH_MAX: usize = 32;
+/// Handshakes that follow each other find their code and tables in the processor's caches. So a crowd's are gathered.
+const GATHERING_TIME: Duration = Duration::from_millis(8);
+const GATHERING_CROWD_MIN: usize = 512;
 
 /// What all the connections of one thread share.
 struct ServingThread {
@@ -95,12 +105,12 @@ fn pass_listener(mut listener: Box<Listener>, threads: Arc<ServingThreads>, numb
     threads.all[number].runtime.clone().spawn(async move {
         let thread = &threads.all[number];
         let ServingThread { table, scheduler, .. } = &**thread;
-        listener.move_to_this_runtime();
         let batch = batch.max((table.open() / OPEN_PER_ACCEPTED).clamp(1, USUAL_BATCH_MAX));
         for _ in 0..batch {
             let permit = table.socket_permit().await;
-            let (socket, address_prefix) =
-                listener.accept(&table.pending_connections, || scheduler.is_saturated()).await;
+            let may_gather = table.open() >= GATHERING_CROWD_MIN && listener.is_open_to_all();
+            let accept = pin!(listener.accept(&table.pending_connections, || scheduler.is_saturated()));
+            let (socket, address_prefix) = if may_gather { after_others_gather(accept).await } else { accept.await };
             let caller = Caller::new(scheduler, Source::of(address_prefix));
             let slot = table.admit();
             let stream = Stream::new(socket, slot.clone());
@@ -113,8 +123,20 @@ fn pass_listener(mut listener: Box<Listener>, threads: Arc<ServingThreads>, numb
         }
         let next = threads.balancer.after(number);
         let batch = if listener.has_backlog() { PENDING_CONNECTIONS_PER_THREAD.min(2 * batch) } else { batch / 2 };
+        if next != number {
+            listener.move_to_this_runtime();
+        }
         pass_listener(listener, threads, next, batch);
     });
+}
+
+/// If no connection is there yet, it lets several come. The listener stands still meanwhile, so its gate must be wide open.
+async fn after_others_gather<F: Future>(mut accept: Pin<&mut F>) -> F::Output {
+    if let Poll::Ready(accepted) = poll!(&mut accept) {
+        return accepted;
+    }
+    sleep(GATHERING_TIME).await;
+    accept.await
 }
 
 impl Connection {
