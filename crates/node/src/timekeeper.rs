@@ -50,7 +50,8 @@ const SPACING_LIFE: Duration = Duration::from_secs(10);
 /// had to refuse new clients.
 const OVERLOAD_LIFE: Duration = Duration::from_secs(2);
 /// A batch takes about as much time and as many packets as five queries. Once so many nonces wait, spacing it out further would
-/// save a few percent, and make each of them wait. See `journal/2027-01-10-what-a-query-waits-for.md`.
+/// save a few percent, and make each of them wait. On a full link it asks every peer, so there it is spaced out all the same.
+/// See `journal/2027-01-10-what-a-query-waits-for.md`.
 const AMPLE_BATCH: usize = 48;
 /// For so long after a round has found no quorum, later ones prove the stall without waiting for one.
 const NO_QUORUM_LIFE: Duration = Duration::from_millis(500);
@@ -169,7 +170,7 @@ impl Timekeeper {
                 biased;
                 () = &mut pause => {
                     self.age_rounds(beat, &clock, &mut to_peers);
-                    let is_ample = wishes.len() >= AMPLE_BATCH && self.proof_left().is_zero();
+                    let is_ample = wishes.len() >= AMPLE_BATCH && self.proof_left().is_zero() && !self.status.link_is_full();
                     held_for = if is_ample { Duration::ZERO } else { held_for.saturating_sub(beat) };
                     if !held_for.is_zero() {
                         pause.set(clock.sleep(beat).fuse());
