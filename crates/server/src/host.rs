@@ -1,7 +1,5 @@
 //! What a server needs to know of its operating system: its disk, its sockets and what it costs.
 
-#[cfg(target_os = "linux")]
-pub mod affinity;
 pub mod blocking;
 pub mod capacity;
 pub mod control_group;

@@ -1,4 +1,4 @@
-//! The limits that a process's control groups put on its memory and its processor time, under cgroup v1 or v2.
+//! The limit that a process's control groups put on its memory, under cgroup v1 or v2.
 //!
 //! Any group above the process's own can hold the limit, and under v2 its own may have no memory controller at all.
 //! `memory.high` counts as much as `memory.max`: the kernel kills nothing there, but it stalls each allocation.
@@ -25,17 +25,10 @@ struct Version {
     limit_files: &'static [&'static str],
     /// The lines of `memory.stat` for memory that the kernel cannot take back. Only v2 charges sockets' buffers.
     held_keys: &'static [&'static str],
-    /// Together they hold the quota and then its period.
-    quota_files: &'static [&'static str],
 }
 
-const V1: Version = Version {
-    limit_files: &["memory.limit_in_bytes"],
-    held_keys: &["total_rss"],
-    quota_files: &["cpu.cfs_quota_us", "cpu.cfs_period_us"],
-};
-const V2: Version =
-    Version { limit_files: &["memory.max", "memory.high"], held_keys: &["anon", "sock"], quota_files: &["cpu.max"] };
+const V1: Version = Version { limit_files: &["memory.limit_in_bytes"], held_keys: &["total_rss"] };
+const V2: Version = Version { limit_files: &["memory.max", "memory.high"], held_keys: &["anon", "sock"] };
 
 impl MemoryLimit {
     /// Returns `None` if the process has no limit, or if that cannot be read.
@@ -44,43 +37,21 @@ impl MemoryLimit {
     }
 
     fn read(process: &Path) -> Option<Self> {
-        let (version, groups) = locate(process, "memory")?;
-        let limits = groups.iter().filter_map(|group| Some((version.limit_bytes(group)?, group)));
+        let (version, mount_point, own_group) = locate(process)?;
+        let groups = own_group.ancestors().take_while(|group| group.starts_with(&mount_point));
+        let limits = groups.filter_map(|group| Some((version.limit_bytes(group)?, group)));
         let (bytes, group) = limits.min()?;
-        Some(Self { bytes, held_bytes: sum_of(&group.join("memory.stat"), version.held_keys).unwrap_or(0) })
+        Some(Self { bytes, held_bytes: version.held_bytes(group).unwrap_or(0) })
     }
 }
 
-/// The least quota of processor time of any group that holds a process.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct CpuQuota {
-    pub cores: f64,
-    /// For how many of its periods that group has used it up so far.
-    pub throttled_periods: u64,
-}
-
-#[cfg_attr(not(target_os = "linux"), allow(dead_code))]
-impl CpuQuota {
-    /// Returns `None` if the process has no quota, or if that cannot be read.
-    pub fn of(pid: u32) -> Option<Self> {
-        Self::read(Path::new(&format!("/proc/{pid}")))
-    }
-
-    fn read(process: &Path) -> Option<Self> {
-        let (version, groups) = locate(process, "cpu")?;
-        let quotas = groups.iter().filter_map(|group| Some((version.quota_cores(group)?, group)));
-        let (cores, group) = quotas.min_by(|a, b| a.0.total_cmp(&b.0))?;
-        Some(Self { cores, throttled_periods: sum_of(&group.join("cpu.stat"), &["nr_throttled"]).unwrap_or(0) })
-    }
-}
-
-/// Finds where a controller is mounted, and returns the folders there of the process's group and of those above it.
-fn locate(process: &Path, controller: &str) -> Option<(Version, Vec<PathBuf>)> {
+/// Finds where the memory controller is mounted, and the folder of the process's group in it.
+fn locate(process: &Path) -> Option<(Version, PathBuf, PathBuf)> {
     let groups = ProcessCGroups::from_file(process.join("cgroup")).ok()?.0;
-    let v1_group = groups.iter().find(|group| group.controllers.iter().any(|name| name == controller));
+    let v1_group = groups.iter().find(|group| group.controllers.iter().any(|name| name == "memory"));
     let group = v1_group.or_else(|| groups.iter().find(|group| group.hierarchy == 0))?;
     let has_controller = |mount: &MountInfo| match v1_group {
-        Some(_) => mount.fs_type == "cgroup" && mount.super_options.contains_key(controller),
+        Some(_) => mount.fs_type == "cgroup" && mount.super_options.contains_key("memory"),
         None => mount.fs_type == "cgroup2",
     };
     let version = if v1_group.is_some() { V1 } else { V2 };
@@ -90,8 +61,7 @@ fn locate(process: &Path, controller: &str) -> Option<(Version, Vec<PathBuf>)> {
         let below = Path::new(&group.pathname).strip_prefix(&mount.root).ok()?;
         Some((mount.mount_point.join(below), mount))
     })?;
-    let groups = own_group.ancestors().take_while(|group| group.starts_with(&mount.mount_point));
-    Some((version, groups.map(PathBuf::from).collect()))
+    Some((version, mount.mount_point, own_group))
 }
 
 impl Version {
@@ -100,20 +70,11 @@ impl Version {
         self.limit_files.iter().filter_map(|name| fs::read_to_string(group.join(name)).ok()?.trim().parse().ok()).min()
     }
 
-    /// A group without a quota says `max` or -1.
-    fn quota_cores(&self, group: &Path) -> Option<f64> {
-        let text: String =
-            self.quota_files.iter().map(|name| fs::read_to_string(group.join(name)).ok()).collect::<Option<_>>()?;
-        let mut numbers = text.split_whitespace().map(|word| word.parse::<u64>().ok());
-        Some(numbers.next()?? as f64 / numbers.next()?? as f64)
+    fn held_bytes(&self, group: &Path) -> Option<u64> {
+        let stat = fs::read_to_string(group.join("memory.stat")).ok()?;
+        let held = stat.lines().filter_map(|line| line.split_once(' ')).filter(|(key, _)| self.held_keys.contains(key));
+        held.map(|(_, bytes)| bytes.parse::<u64>().ok()).sum()
     }
-}
-
-/// Adds up the lines with these `keys` in one of a group's files of statistics.
-fn sum_of(file: &Path, keys: &[&str]) -> Option<u64> {
-    let stat = fs::read_to_string(file).ok()?;
-    let lines = stat.lines().filter_map(|line| line.split_once(' ')).filter(|(key, _)| keys.contains(key));
-    lines.map(|(_, count)| count.parse::<u64>().ok()).sum()
 }
 
 #[cfg(test)]
@@ -123,10 +84,6 @@ mod tests {
     const UNIFIED: &str = "30 25 0:26 / HERE/v2 rw - cgroup2 cgroup2 rw\n";
 
     fn limit(groups: &str, mounts: &str, files: &[(&str, &str)]) -> Option<(u64, u64)> {
-        MemoryLimit::read(process(groups, mounts, files).path()).map(|limit| (limit.bytes, limit.held_bytes))
-    }
-
-    fn process(groups: &str, mounts: &str, files: &[(&str, &str)]) -> tempfile::TempDir {
         let dir = tempfile::tempdir().unwrap();
         let mounts = mounts.replace("HERE", dir.path().to_str().unwrap());
         for (name, text) in [("cgroup", groups), ("mountinfo", &mounts)].iter().chain(files) {
@@ -134,29 +91,7 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, text).unwrap();
         }
-        dir
-    }
-
-    #[test]
-    fn the_least_quota_of_any_group_above_counts_under_either_version() {
-        let quota = |groups, mounts, files: &[_]| {
-            CpuQuota::read(process(groups, mounts, files).path()).map(|quota| (quota.cores, quota.throttled_periods))
-        };
-        let unlimited = ("v2/slice/unit/cpu.max", "max 100000\n");
-        assert_eq!(quota("0::/slice/unit\n", UNIFIED, &[unlimited]), None);
-        assert_eq!(
-            quota("0::/slice/unit\n", UNIFIED, &[unlimited, ("v2/slice/cpu.max", "250000 100000\n")]),
-            Some((2.5, 0))
-        );
-        let files = [
-            ("v1/cpu.cfs_quota_us", "-1\n"),
-            ("v1/cpu.cfs_period_us", "100000\n"),
-            ("v1/unit/cpu.cfs_quota_us", "200000\n"),
-            ("v1/unit/cpu.cfs_period_us", "50000\n"),
-            ("v1/unit/cpu.stat", "nr_periods 90\nnr_throttled 7\n"),
-        ];
-        let mounts = "31 25 0:27 / HERE/v1 rw - cgroup cgroup rw,cpu,cpuacct\n";
-        assert_eq!(quota("1:cpu,cpuacct:/unit\n0::/\n", mounts, &files), Some((4.0, 7)));
+        MemoryLimit::read(dir.path()).map(|limit| (limit.bytes, limit.held_bytes))
     }
 
     #[test]

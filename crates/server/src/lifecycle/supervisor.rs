@@ -40,8 +40,6 @@ pub fn keep_running(
     crate::host::sockets::check_limit()?;
     troth_node::scheduling::take_short_turns();
     troth_node::execution::Priority::allow_hurry();
-    #[cfg(target_os = "linux")]
-    crate::host::affinity::keep_within_quota();
     // It fails only if this process has a pool already, which will do.
     let _ = rayon::ThreadPoolBuilder::new()
         .num_threads(cores.min(HASHERS_MAX))
