@@ -10,7 +10,6 @@ pub mod fuzzing;
 pub mod head;
 pub mod metrics;
 pub mod problem;
-mod rounds;
 pub mod routing;
 mod socket_memory;
 pub mod stream;

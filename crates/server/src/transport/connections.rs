@@ -32,9 +32,9 @@ use super::{
     head::{Framing, Head, Persistence},
     metrics::RequestTimer,
     problem::Refused,
-    rounds::Hosted,
     routing::{Admission, Handler, Request, Response},
     stream::Stream,
+    threads::Hosted,
     tls::Acceptor,
     validators::Validators,
 };
@@ -192,7 +192,7 @@ impl Connection {
         let here = placement.thread;
         while Box::pin(self.exchange(stream, early_reading.take())).await? != Persistence::Close {
             if stream.buffer_bytes() == 0 {
-                stream.note_idle();
+                self.slot.note_idle();
                 stream.readable().await?;
                 placement = self.threads.balancer.place_again(placement, self.thread.table.open());
                 if placement.thread != here {

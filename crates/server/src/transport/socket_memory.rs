@@ -2,9 +2,6 @@
 //!
 //! A reply counts as sent once the kernel has it, but it stays there until the client has read it. A usual client does so
 //! within a round trip. So the socket is looked at only a moment later, and then ever more rarely until it is empty.
-//!
-//! That wakes the connection once more for each request. So while memory is ample, a connection that falls idle looks at
-//! once, and stays charged for its whole reply until its next request.
 
 use std::{
     sync::{Arc, LazyLock},
@@ -24,8 +21,6 @@ pub struct SocketMemory {
     slot: Arc<Slot>,
     /// What the last look found.
     bytes: usize,
-    /// Whether those have had the time to leave.
-    is_stuck: bool,
     /// How long the next look waits if this one finds something.
     delay: Duration,
     next_look: Option<Instant>,
@@ -39,22 +34,22 @@ struct Buffers {
 
 impl SocketMemory {
     pub fn new(slot: Arc<Slot>) -> Self {
-        Self { slot, bytes: 0, is_stuck: false, delay: SOCKET_LOOK_DELAY, next_look: None }
+        Self { slot, bytes: 0, delay: SOCKET_LOOK_DELAY, next_look: None }
     }
 
-    /// `None` if the socket is known to hold no more than it is charged for.
+    /// `None` if the socket is known to hold nothing.
     pub fn next_look(&self) -> Option<Instant> {
         self.next_look
     }
 
     /// Whether the last look found bytes that had not moved on.
-    pub fn is_stuck(&self) -> bool {
-        self.is_stuck
+    pub fn is_charged(&self) -> bool {
+        self.bytes > 0
     }
 
     /// Whether the client has yet to acknowledge something that was sent.
     pub fn has_unsent(&self, socket: &TcpStream) -> bool {
-        (self.next_look.is_some() || self.bytes > 0) && buffers(socket).sending_bytes > 0
+        self.next_look.is_some() && buffers(socket).sending_bytes > 0
     }
 
     /// Bytes are about to be sent, or have arrived and will not be read at once.
@@ -68,28 +63,14 @@ impl SocketMemory {
         self.next_look = Some(self.next_look.map_or(soon, |due| due.min(soon)));
     }
 
-    /// The connection waits for its next request.
-    pub fn note_idle(&mut self, socket: &TcpStream) {
-        if self.slot.has_ample_room() {
-            (self.bytes, self.is_stuck, self.next_look) = (buffers(socket).total_bytes(), false, None);
-        }
-        self.slot.note_idle(self.bytes);
-    }
-
     pub fn look(&mut self, socket: &TcpStream) {
-        let bytes = buffers(socket).total_bytes();
-        self.is_stuck = bytes > 0;
+        let Buffers { receiving_bytes, sending_bytes } = buffers(socket);
+        let bytes = receiving_bytes + sending_bytes;
         if std::mem::replace(&mut self.bytes, bytes) != bytes {
             self.slot.note_socket_bytes(bytes);
         }
         self.next_look = (bytes > 0).then(|| step_after(Instant::now() + self.delay));
         self.delay = SOCKET_LOOK_DELAY_MAX.min(2 * self.delay);
-    }
-}
-
-impl Buffers {
-    fn total_bytes(&self) -> usize {
-        self.receiving_bytes + self.sending_bytes
     }
 }
 
@@ -118,30 +99,4 @@ fn buffers(socket: &TcpStream) -> Buffers {
 #[cfg(not(target_os = "linux"))]
 fn buffers(_: &TcpStream) -> Buffers {
     Buffers::default()
-}
-
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use super::*;
-    use crate::transport::admission::connection_table::ConnectionTable;
-    use tokio::{io::AsyncWriteExt, net::TcpSocket};
-    use troth_node::Limits;
-
-    #[tokio::test]
-    async fn an_idle_connection_is_charged_for_an_unread_reply_at_once_if_memory_is_ample_and_else_soon() {
-        for (connection_bytes, is_ample) in [(100 << 20, true), (1 << 20, false)] {
-            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let client = TcpSocket::new_v4().unwrap();
-            client.set_recv_buffer_size(2048).unwrap();
-            let _client = client.connect(listener.local_addr().unwrap()).await.unwrap();
-            let mut socket = listener.accept().await.unwrap().0;
-            let table = ConnectionTable::new(&Limits { connection_bytes, ..Limits::default() }, 1024, 1, 0);
-            let mut memory = SocketMemory::new(table.admit());
-            memory.note_growth(&socket);
-            socket.write_all(&[0; 20_000]).await.unwrap();
-            memory.note_idle(&socket);
-            assert_eq!((memory.bytes >= 15_000, memory.next_look().is_none()), (is_ample, is_ample));
-            assert!(memory.has_unsent(&socket) && !memory.is_stuck());
-        }
-    }
 }

@@ -192,10 +192,6 @@ impl Stream {
         self.socket.write_all(unsent).await
     }
 
-    pub fn note_idle(&mut self) {
-        self.memory.note_idle(&self.socket);
-    }
-
     /// Waits until the client has taken the last reply. The kernel would keep that after the socket was closed, where
     /// nothing counts it.
     pub async fn finish(&mut self) {
@@ -203,7 +199,6 @@ impl Stream {
             return;
         }
         let _ = self.socket.shutdown().await;
-        self.memory.note_growth(&self.socket);
         while self.memory.has_unsent(&self.socket)
             && let Some(due) = self.memory.next_look()
         {
@@ -215,7 +210,7 @@ impl Stream {
     /// Has the kernel free the buffers of a client that does not read them, once the stream is dropped.
     pub async fn abandon(&self) {
         // A reply that has only just been sent gets the usual time to arrive.
-        if !self.memory.is_stuck() && self.memory.has_unsent(&self.socket) {
+        if !self.memory.is_charged() && self.memory.has_unsent(&self.socket) {
             sleep(2 * SOCKET_LOOK_DELAY).await;
         }
         if self.memory.has_unsent(&self.socket) {

@@ -1,16 +1,35 @@
 //! The threads that serve clients. However many queries come, they take no more than these threads' share of the cores.
 
-use std::{io, thread, time::Duration};
+use std::{
+    cell::Cell,
+    io, thread,
+    time::{Duration, Instant},
+};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::oneshot,
 };
 
-use super::{admission::policy::COSTLY_NICENESS, rounds};
+use super::admission::policy::COSTLY_NICENESS;
 use troth_node::scheduling;
 
 /// They mostly sleep, and a disk serves many reads at once about as fast as one.
 pub const COLD_THREADS: usize = 32;
+
+/// A serving thread wakes at most once in this time for each of its connections. That is far less than any request takes,
+/// so it cannot limit the rate of requests, and a few clients never wait for it.
+const WAKE_INTERVAL_PER_CONNECTION: Duration = Duration::from_micros(8);
+const WAKE_INTERVAL_MAX: Duration = Duration::from_millis(2);
+/// A shorter pause would cost more than it saves.
+const PAUSE_MIN: Duration = Duration::from_micros(200);
+
+thread_local! {
+    static CONNECTIONS: Cell<u32> = const { Cell::new(0) };
+    static POLLED_AT: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// Counts a connection among those of its serving thread, on which it must be dropped.
+pub struct Hosted(());
 
 pub struct Threads {
     io_threads: Vec<IoThread>,
@@ -70,13 +89,36 @@ impl Threads {
     }
 }
 
+impl Hosted {
+    pub fn on_this_thread() -> Self {
+        CONNECTIONS.set(CONNECTIONS.get() + 1);
+        Self(())
+    }
+}
+
+impl Drop for Hosted {
+    fn drop(&mut self) {
+        CONNECTIONS.set(CONNECTIONS.get() - 1);
+    }
+}
+
+/// Pauses a serving thread that has run out of work soon after it last looked for any, as a network card moderates its
+/// interrupts. Waking for every packet costs a tenth of a query, in context switches and cold caches.
+fn let_events_gather() {
+    let interval = WAKE_INTERVAL_MAX.min(WAKE_INTERVAL_PER_CONNECTION * CONNECTIONS.get());
+    let pause = interval.saturating_sub(POLLED_AT.get().elapsed());
+    if pause >= PAUSE_MIN {
+        thread::sleep(pause);
+    }
+    POLLED_AT.set(Instant::now());
+}
+
 impl IoThread {
     fn start() -> io::Result<Self> {
         // Work that another thread has woken would otherwise get one turn in 31.
         let runtime = Builder::new_current_thread()
             .global_queue_interval(2)
-            .on_thread_unpark(rounds::begin)
-            .on_thread_park(rounds::end)
+            .on_thread_park(let_events_gather)
             .enable_all()
             .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());

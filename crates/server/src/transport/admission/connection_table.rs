@@ -280,14 +280,8 @@ impl Slot {
         self.wait_for_client(ACTIVE_BYTES + received_bytes, WaitingFor::Client, IDLE_TIME_MAX);
     }
 
-    pub fn note_idle(&self, socket_bytes: usize) {
-        self.state.lock().socket_bytes = socket_bytes;
+    pub fn note_idle(&self) {
         self.wait_for_client(IDLE_BYTES, WaitingFor::NextRequest, IDLE_TIME_MAX);
-    }
-
-    /// Whether a charge that is out of date would cost nobody a place.
-    pub fn has_ample_room(&self) -> bool {
-        self.table.strangers.shard(self.number).is_mostly_free()
     }
 
     /// The kernel holds so much in the socket's buffers, whatever the connection goes on to do.

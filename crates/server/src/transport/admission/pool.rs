@@ -25,7 +25,6 @@ use holders::{HolderId, Holders};
 const UNPROTECTED_PARTS: usize = 2;
 /// While one part in so many is free, a pending connection evicts nobody, even once its request has come.
 const ROOMY_PARTS: usize = 8;
-const FREE_BYTES_MIN: usize = 4 << 20;
 
 /// What a holder is waiting for. Idle connections are evicted first, unless another kind holds half of the pool. So a
 /// flood of silent connections does not cut off a query that waits for its turn, a flood of long polls does not cut off
@@ -96,11 +95,6 @@ impl Pool {
         let kinds = &self.ledger.lock().kinds;
         self.has_part_free(ROOMY_PARTS, kinds)
             || self.has_part_free(UNPROTECTED_PARTS, &kinds[WaitingFor::Receipt as usize..])
-    }
-
-    /// Whether half of its capacity is free, and some megabytes more.
-    pub fn is_mostly_free(&self) -> bool {
-        self.ledger.lock().total() + FREE_BYTES_MIN < self.capacity / 2
     }
 
     /// Whether these holders leave over one of so many `parts` of the pool.

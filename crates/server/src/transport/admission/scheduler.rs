@@ -1,8 +1,7 @@
 //! How the connections of one serving thread take turns at it.
 //!
 //! A request is read as soon as it arrives, which costs little. That tells a write from a query, and lets the thread
-//! notice a client that hangs up. Everything that costs more waits for a turn in the thread's [`FairQueue`], unless the
-//! thread [keeps up](rounds::keeps_up).
+//! notice a client that hangs up. Everything that costs more waits for a turn in the thread's [`FairQueue`].
 //!
 //! A call for a time reading costs less than waiting for a turn does, so it [passes the queue](Caller::pass_queue).
 
@@ -26,7 +25,6 @@ use super::{
     fair_queue::{Class, FairQueue, Source},
     policy::{ALLOWANCE, BURST, CONNECTIONS, PASSING_INTERVAL, READING_PER_TURN_MAX, TURNS_WITHOUT_READING_MAX},
 };
-use crate::transport::rounds;
 use troth_node::Refusal;
 
 pub struct Scheduler {
@@ -197,13 +195,10 @@ impl Caller {
         if matches!(*self.state.lock(), State { has_turn: true, .. } | State { is_exempt: true, .. }) {
             return true;
         }
-        let now = Instant::now();
-        let is_given = rounds::keeps_up(now) && self.turns.queue.is_empty() || {
-            let (give, given) = oneshot::channel();
-            let _place = self.turns.queue.push(self.source, self.class(), wait_max, give, now);
-            self.turns.arrived.notify_one();
-            given.await.is_ok()
-        };
+        let (give, given) = oneshot::channel();
+        let _place = self.turns.queue.push(self.source, self.class(), wait_max, give, Instant::now());
+        self.turns.arrived.notify_one();
+        let is_given = given.await.is_ok();
         let mut state = self.state.lock();
         state.has_turn = is_given;
         state.had_turn = is_given;
