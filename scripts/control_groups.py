@@ -8,6 +8,8 @@ from pathlib import Path
 
 ROOT = Path("/sys/fs/cgroup")
 QUOTA_PERIOD_US = 50_000
+# What docs/deploying.md advises for a server of whole cores. A group that has used up its quota stands still until the period ends.
+SHORT_PERIOD_US = 20_000
 # cgroup v1 gives a group 1,024 shares by default, and v2 a weight of 100.
 WEIGHT_PER_SHARE = 100 / 1024
 WEIGHT_MAX = 10_000
@@ -41,13 +43,13 @@ class Group:
         else:
             (self.folders["cpu"] / "cpu.shares").write_text(str(shares))
 
-    def set_cores(self, cores: float) -> None:
+    def set_cores(self, cores: float, period_us: int = QUOTA_PERIOD_US) -> None:
         folder = self.folders["cpu"]
-        quota_us = round(cores * QUOTA_PERIOD_US)
+        quota_us = round(cores * period_us)
         if is_v2():
-            (folder / "cpu.max").write_text(f"{quota_us} {QUOTA_PERIOD_US}")
+            (folder / "cpu.max").write_text(f"{quota_us} {period_us}")
         else:
-            (folder / "cpu.cfs_period_us").write_text(str(QUOTA_PERIOD_US))
+            (folder / "cpu.cfs_period_us").write_text(str(period_us))
             (folder / "cpu.cfs_quota_us").write_text(str(quota_us))
 
 
