@@ -299,14 +299,14 @@ fn forged_until(sleep: Duration) -> TestChain {
     forged
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn one_honest_address_saves_a_new_client_from_a_whole_retired_committee_and_it_pays_once() {
     let (home, sleep) = (Home::default(), Duration::from_secs(60));
     assert_eq!(besiege(forged_until(sleep), sleep, &home).await, ([1; 3], 3));
     assert_eq!(besiege(forged_until(sleep), sleep, &home).await, ([1; 3], 0));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn one_honest_address_saves_a_client_that_has_slept_for_over_a_day() {
     let mut client = client_at(&chain());
     select(&mut client, &chain()).unwrap();
@@ -315,7 +315,7 @@ async fn one_honest_address_saves_a_client_that_has_slept_for_over_a_day() {
 }
 
 /// Each of a benchmark's thousands of clients used to call every address until the first had finished.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_clients_of_one_process_make_one_cross_check_between_them() {
     let (mut honest, wall) = (after_epochs(&[12]), TestChain::FOUNDED.after(DAY));
     honest.commit_at(wall.after(Duration::from_secs(1)), &[]);
@@ -341,7 +341,7 @@ async fn the_clients_of_one_process_make_one_cross_check_between_them() {
 }
 
 /// A known issue. A client whose header is under a day old makes no survey.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "G21:")]
 async fn one_honest_address_saves_a_client_that_was_used_today() {
     let mut client = client_at(&chain());
@@ -350,14 +350,14 @@ async fn one_honest_address_saves_a_client_that_was_used_today() {
     assert_eq!(besiege(forged_until(DAY / 2), DAY / 2, &home).await.0, [1; 3], "G21: retired keys have deceived it");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn retired_stamps_cannot_freeze_a_client_for_more_than_a_day() {
     assert_eq!(besiege(chain(), 2 * DAY, &Home::default()).await, ([1; 3], 3));
     assert_eq!(besiege_at_distance(3000, chain(), 2 * DAY, &Home::default()).await.0, [1; 3]);
 }
 
 /// A client asks for the addresses beside each request, until it has stored those of the newest committee.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_client_on_a_slow_link_learns_the_addresses() {
     let (catalogue, store) =
         (troth_sql::Schema::new().finish().with_quotas_and_governance(), troth_trie::MemoryStore::default());

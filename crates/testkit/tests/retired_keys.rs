@@ -1,5 +1,7 @@
 //! The attackers in the table of `promise-check/ATTACKS.md#retired-keys`, against a client whose `network.json` names a publisher.
 //! Those that need no publisher are in `following.rs`.
+//!
+//! The clock is paused, so it moves only by the delays that a test names, and not with the machine's speed.
 
 use std::{
     sync::{Arc, Mutex, atomic::AtomicUsize},
@@ -159,7 +161,7 @@ async fn epoch_accepted_among(addresses: &[Address]) -> u64 {
     accepted_header(&new_client(addresses, true, Limits::default()).0).await.unwrap().epoch
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_attestation_in_the_first_reply_spares_every_other_call_even_after_changes() {
     let today = chain(&[4, 4]);
     let (client, calls) = new_client(&vec![honest(&today); 12], true, Limits::default());
@@ -171,7 +173,7 @@ async fn an_attestation_in_the_first_reply_spares_every_other_call_even_after_ch
     assert_eq!(calls, [(0, true), (0, false)]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn retired_keys_gain_nothing_by_withholding_replaying_or_forging_an_attestation() {
     let today = chain(&[12]);
     for word in [Word::None, Word::Replayed, Word::By(PUBLISHER + 1), Word::Of(today.trust.epoch_start())] {
@@ -179,14 +181,14 @@ async fn retired_keys_gain_nothing_by_withholding_replaying_or_forging_an_attest
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn blocking_every_publisher_deceives_nobody() {
     let unattested = Address { word: Word::None, ..honest(&chain(&[12])) };
     assert_eq!(epoch_accepted_among(&[retired(Word::None), unattested]).await, 1);
 }
 
 /// The liars take up the time of both rounds of scouts, or answer for them at once.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn scouts_neither_end_a_cross_check_nor_shorten_its_wait() {
     let far = Address { delay_ms: 1700, word: Word::None, ..honest(&chain(&[12])) };
     let accepted = async |delay_ms| {
@@ -198,12 +200,12 @@ async fn scouts_neither_end_a_cross_check_nor_shorten_its_wait() {
 }
 
 /// This is the one attacker that a cross-check stops and an attestation does not.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn retired_keys_and_a_named_publisher_together_deceive_a_new_client() {
     assert_eq!(epoch_accepted_among(&[retired(Word::By(PUBLISHER)), honest(&chain(&[12]))]).await, 0);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_publisher_alone_cannot_have_a_client_accept_an_epoch_that_it_knows_to_have_ended() {
     let addresses = [honest(&chain(&[12])), retired(Word::By(PUBLISHER))];
     let (client, _) = new_client(&addresses, true, Limits::default());
@@ -214,7 +216,7 @@ async fn a_publisher_alone_cannot_have_a_client_accept_an_epoch_that_it_knows_to
 }
 
 /// The forged epoch has the true one's number, so an honest address knows of none after it.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_forged_change_of_committee_in_the_first_reply_is_found_to_be_a_fork() {
     let today = chain(&[12]);
     let forger = Address { chain: chain(&[1]), ..retired(Word::Of(today.trust.epoch_start())) };
@@ -224,7 +226,7 @@ async fn a_forged_change_of_committee_in_the_first_reply_is_found_to_be_a_fork()
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_reply_that_is_held_back_until_near_the_timeout_does_not_shorten_the_cross_check() {
     let late = Address { query_delay_ms: 3500, ..retired(Word::None) };
     let slow = Address { delay_ms: 900, query_delay_ms: 10_000, ..honest(&chain(&[12])) };
@@ -232,7 +234,7 @@ async fn a_reply_that_is_held_back_until_near_the_timeout_does_not_shorten_the_c
     assert!(matches!(accepted_header(&client).await, Err(Error::Timeout(_))));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_honest_address_has_half_of_a_short_timeout_to_give_the_proofs() {
     let far = Address { delay_ms: 1700, word: Word::None, ..honest(&chain(&[12])) };
     let limits = Limits { timeout: Duration::from_secs(4), ..Limits::default() };
@@ -242,7 +244,7 @@ async fn an_honest_address_has_half_of_a_short_timeout_to_give_the_proofs() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_late_reply_beside_a_silent_address_is_accepted_although_the_publishers_are_down() {
     let prompt = Address { delay_ms: 1, word: Word::None, ..honest(&chain(&[])) };
     let addresses = [Address { query_delay_ms: 2500, ..prompt.clone() }, Address { delay_ms: 100_000, ..prompt }];
@@ -253,31 +255,32 @@ async fn a_late_reply_beside_a_silent_address_is_accepted_although_the_publisher
 }
 
 /// A publisher cannot help here, since a client cannot tell a blocked attestation from a publisher that is down.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn retired_keys_that_keep_all_honest_addresses_away_for_two_seconds_deceive_a_new_client() {
-    for (delay_ms, epoch) in [(1500, 1), (2500, 0)] {
-        for has_publisher in [true, false] {
+    // With a publisher, the scouts first have 900 ms to themselves.
+    for (has_publisher, wait_ms) in [(true, 2900), (false, 2000)] {
+        for (delay_ms, epoch) in [(1500, 1), (1990, 1), (wait_ms + 10, 0)] {
             let addresses = [retired(Word::None), Address { delay_ms, ..honest(&chain(&[12])) }];
             let (client, _) = new_client(&addresses, has_publisher, Limits::default());
-            assert_eq!(accepted_header(&client).await.unwrap().epoch, epoch);
+            assert_eq!(accepted_header(&client).await.unwrap().epoch, epoch, "{has_publisher} and {delay_ms} ms");
         }
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_liar_that_names_the_true_proofs_and_withholds_them_does_not_keep_a_client_from_them() {
     let today = chain(&[12]);
     let staller = Address { delay_ms: 1, proofs_delay_ms: 100_000, word: Word::None, ..honest(&today) };
     assert_eq!(epoch_accepted_among(&[retired(Word::None), staller, honest(&today)]).await, 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_honest_server_of_the_last_release_saves_a_client_too() {
     let old = Address { word: Word::None, is_old: true, ..honest(&chain(&[12])) };
     assert_eq!(epoch_accepted_among(&[retired(Word::None), old]).await, 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_cross_check_fetches_the_proofs_from_only_one_address() {
     let today = chain(&[1; 5]);
     let proofs_bytes = today.serve_epochs("0").len();
@@ -295,7 +298,7 @@ async fn a_cross_check_fetches_the_proofs_from_only_one_address() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_page_that_has_vouched_for_its_file_cross_checks_once_that_has_run_out() {
     let addresses = [retired(Word::None), honest(&chain(&[12]))];
     for (time, epoch) in [(DAY, 0), (Duration::from_millis(10), 1)] {
