@@ -87,4 +87,7 @@ Folding less often, or keeping the seals of a tail's branches, would save more. 
 ## How it is tested
 
 `merging_halfway` compares roots and charges on one, three and eight threads, with updates, rollbacks and a scan that meets the early merge. It fails if that merge loses a change. `unpaid_reads` checks that the groups of deleted rows are announced to the disk.
-`routes_change_no_effort_and_no_look_up` passed on 500 seeds. It fails if pricing by route overlooks a comb. It still passes without the fallback for light branches (32 seeds), or if the run's links are not noted (400 seeds). So those two rest on reading the code.
+`routes_change_no_effort_and_no_look_up` passed on 500 seeds. It fails if pricing by route overlooks a comb. It still passes without the fallback for light branches (32 seeds), or if the run's links are not noted (400 seeds). Those changes alter the forecast's notes at most, and no effort that it meets.
+So `a_route_leaves_the_same_efforts_and_notes_as_a_descent` compares the notes too, in tries that are made of runs, and counts that it leaves `try_regroup_by` in every way. It passed on 4,000 seeds.
+It fails for 11 of 13 mutations, among them a run that is not noted, noted too far, cut at one or eight links, or noted before a fallback, and a comb or a segment that is seen on one side only.
+The other two change nothing. One goes on noting above a link that is noted already, where all are noted. The other drops the fallback for light branches, which is only a precaution: the delete that makes the first child of a fork light also notes that fork, so `regroup` stops there too.

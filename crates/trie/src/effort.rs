@@ -4,6 +4,8 @@
 //! The forecast follows from the rows alone, and not from what this server has in memory, so execution can charge for it.
 
 mod combs;
+#[cfg(test)]
+mod tests;
 
 pub use combs::CombEffort;
 
