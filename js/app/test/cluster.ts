@@ -8,6 +8,8 @@ import { freePorts, ROOT, startTroth, troth } from "../../testing/troth";
 import { appFiles, host } from "./host";
 import { asCsv } from "./sample";
 
+const STOP_WAIT_MS = 60_000;
+
 export type OwnNetwork = Awaited<ReturnType<typeof startNetwork>>;
 
 /** One of Openhand's files, by its name, or other statements. */
@@ -60,7 +62,10 @@ export async function startNetwork(schemas: Schema[], tables: Record<string, obj
       process.kill(pid, signal);
       // The other threads run on until the one that got the signal has had a core.
       const state = () => execFileSync("ps", ["-o", "stat=", "-p", `${pid}`], { encoding: "utf8" }).trim();
-      while (signal === "SIGSTOP" && !state().startsWith("T"));
+      const deadline = performance.now() + STOP_WAIT_MS;
+      while (signal === "SIGSTOP" && !state().startsWith("T")) {
+        if (performance.now() > deadline) throw new Error(`server ${server} did not stop within ${STOP_WAIT_MS} ms`);
+      }
     },
     async stop() {
       site.stop();
