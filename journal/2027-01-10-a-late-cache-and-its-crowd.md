@@ -82,4 +82,4 @@ A second quiet batch of eight never overloaded its servers, and shows nothing. W
 **No further mechanism was deleted, and the code grew by about 55 lines.** The runs with nothing switched off differ from each other more than most rows do, so they cannot show that a mechanism is useless.
 The reset is the best candidate. It was never worse without it, in these two runs or in [the earlier one](2027-01-08-pause-the-port.md), and the places that adapt would go with it. But it also bounds how long a flood's connections wait, and no run here had twelve servers or a real flood. The 429 is the next.
 
-`a_flood_from_one_address_waits_behind_hundreds` failed in 1 of 36 runs on a starved core, both with the old pool and without it. The thread then probably counts as saturated, and resets the visitors.
+`a_flood_from_one_address_waits_behind_hundreds` failed in 1 of 36 runs on a starved core, both with the old pool and without it. We guessed that the thread then counts as saturated, and later found [another cause](2027-01-10-tests-that-raced-the-clock.md).

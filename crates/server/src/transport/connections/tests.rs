@@ -189,7 +189,10 @@ fn a_client_that_hangs_up_while_it_waits_is_not_served() {
 fn a_flood_from_one_address_waits_behind_hundreds_of_new_connections_from_others() {
     let server = Server::start(Limits::default());
     let flood = [1; 30].map(|address| server.open_from(address));
-    let visitors = Vec::from_iter((2..=250).map(|address| server.connect_from(address)));
+    // Each process has a secret hash, by which one address in 16,384 shares the flood's count and so waits with it.
+    let source = |last_byte| Source::of(std::net::IpAddr::from([127, 0, 0, last_byte]).into());
+    let others = (2..=254).filter(|&address| source(address) != source(1)).take(249);
+    let visitors = Vec::from_iter(others.map(|address| server.connect_from(address)));
     let mut requests = Vec::from_iter(flood.iter().map(|client| (client, "/v1/query?slow")));
     requests.extend(visitors.iter().map(|client| (client, "/v1/query?visitor")));
     let order = server.order_of(&requests);
