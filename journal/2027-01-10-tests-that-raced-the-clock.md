@@ -16,7 +16,7 @@ All the tests in `retired_keys.rs` and `following.rs` now run on a paused clock.
 ## A flood from one address
 
 `a_flood_from_one_address_waits_behind_hundreds_of_new_connections_from_others` failed with a visitor served last. Addresses share 16,384 counts by a hash that each process draws anew.
-So in 1.5% of runs one of its 249 visitors shares the flood's count, and waits behind it. The test now leaves such addresses out.
+So in 1.5% of runs one of its 249 visitors shares the flood's count, and waits behind it. A visitor that is given that count fails it in the same way. The test now leaves such addresses out, and passed 216 of 216 runs.
 
 A saturated thread also refuses what has waited for 2 s of real time, which a starved one could do to these visitors. The transport reads the system's clock, which no test can pause.
 So this test and `a_burst_of_connections_that_all_speak_at_once` run in the profile `timed`, each by itself.
@@ -24,4 +24,4 @@ So this test and `a_burst_of_connections_that_all_speak_at_once` run in the prof
 ## Batches
 
 `a_validator_that_is_far_behind_replays_in_batches` needs the first query for headers to end before a replay of 600 blocks does, and the executor never waits for that query.
-It has not been seen to fail, but nothing rules that out, so it runs in the profile `timed`. The simulation's tests of batches have no such race.
+In three runs on a crowded machine, the first batch came after 5, 6 and 53 of about 700 blocks. It has not been seen to fail, but nothing rules that out, so it runs in the profile `timed`. The simulation's tests of batches have no such race.
