@@ -10,3 +10,4 @@ summary: The first reference run of the gate and the patient clients on twelve m
 One machine of 32 cores cannot answer that, since the validators alone have 48 and the load needs about 160.
 
 The second run asks whether the cheaper blocks and queries make nine validators enough, and whether signed notes end an overload on real links.
+The third asks the same without confining the servers to four cores, which spoiled the second.
