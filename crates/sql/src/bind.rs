@@ -9,7 +9,6 @@ mod chars;
 mod claim;
 mod computed_write;
 pub mod constants;
-mod division;
 mod erasure;
 mod function;
 mod generated;

@@ -150,9 +150,12 @@ impl Formula {
         self.parts_mut().iter_mut().for_each(Formula::ignore_errors_of_rows);
         match self {
             Formula::Within(_, number) => *self = mem::replace(number, Formula::TRUE),
-            Formula::Arithmetic(Divide | Remainder, sides) | Formula::Numeric(Divide | Remainder, sides) if !matches!(&sides[1], Formula::Constant(divisor) if *divisor != Operand::Int(0)) =>
-            {
-                sides[1] = Formula::NullIfZero(Box::new(mem::replace(&mut sides[1], Formula::TRUE)));
+            Formula::Arithmetic(Divide | Remainder, sides) | Formula::Numeric(Divide | Remainder, sides) => {
+                match &mut sides[1] {
+                    Formula::Constant(divisor) if *divisor != Operand::Int(0) => {}
+                    Formula::NullIfZero(_) => {}
+                    divisor => *divisor = Formula::NullIfZero(Box::new(mem::replace(divisor, Formula::TRUE))),
+                }
             }
             _ => {}
         }

@@ -153,7 +153,7 @@ impl<'a> Binder<'a> {
         self.check_windows()?;
         block.distinct_on = self.results(select, &mut block.plan)?;
         check_places(&mut block, select.span)?;
-        let headings = mem::take(&mut block.plan.headings);
+        let (headings, dialect) = (mem::take(&mut block.plan.headings), self.dialect);
         if let [only] = block.from.parts()
             && let Origin::Derived { relation, arguments, .. } = &only.origin
             && arguments.is_empty()
@@ -163,7 +163,7 @@ impl<'a> Binder<'a> {
                 _ => (&**relation, None),
             };
             if let Relation::Select(inner) = inner
-                && let Some(mut merged) = block.merged_into(inner)
+                && let Some(mut merged) = block.merged_into(inner, dialect)
                 // A copy of a common table must not read further ones, or their uses would be miscounted.
                 && (number.is_none() || reads_only_tables(inner))
             {

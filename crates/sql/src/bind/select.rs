@@ -91,7 +91,7 @@ impl<'a> Binder<'a> {
         self.aggregates = aggregates;
         formula.ignore_errors_of_rows();
         let divides = self.dialect >= crate::Dialect::V6 && formula.has(&|part| matches!(part, Formula::NullIfZero(_)));
-        Ok(if divides { super::division::failing_on_zero(formula) } else { formula })
+        Ok(if divides { crate::rewrite::division::failing_on_zero(formula) } else { formula })
     }
 
     fn count(&mut self, expr: Option<&Expr>) -> Checked<Option<u64>> {

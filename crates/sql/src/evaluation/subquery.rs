@@ -7,7 +7,7 @@ use super::{Demand, Evaluation, Outcome, Run};
 use crate::callee::Callee;
 use crate::lookup::Lookup;
 use crate::relation::Test;
-use crate::{Formula, Operand};
+use crate::{Dialect, Formula, Operand};
 
 /// A larger value is worked out for each row, since constants count towards no budget.
 const CONSTANT_BYTES_MAX: usize = 4096;
@@ -32,6 +32,10 @@ impl Evaluation {
             && !formula.is_pending()
             && let Ok(value) = formula.evaluate(&[] as &[Operand])
             && Operand::bytes_of([&value]) <= CONSTANT_BYTES_MAX
+            // A divisor of zero stays with the client, since a scan would take the quotient for NULL.
+            && !(self.compound.dialect >= Dialect::V6
+                && matches!(formula.callee(), Some(Callee::OnClient))
+                && value == Operand::Int(0))
         {
             *formula = Formula::Constant(value);
         }

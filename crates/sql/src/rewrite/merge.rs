@@ -1,14 +1,15 @@
 //! Merges a query of a view, or of a subquery in FROM, into that inner query. Its totals, order and limit can then go into scans.
 
+use super::division::failing_on_zero;
 use crate::relation::Block;
-use crate::{Formula, Plan};
+use crate::{Dialect, Formula, Plan};
 
 /// Each use of an inner column copies its formula, and each level of nesting could multiply those copies.
 const COPIED_NODES_MAX: usize = 4096;
 
 impl Block {
     /// `inner` must be this block's only input, and take no arguments.
-    pub fn merged_into(&self, inner: &Block) -> Option<Block> {
+    pub fn merged_into(&self, inner: &Block, dialect: Dialect) -> Option<Block> {
         let is_grouped_twice = self.plan.aggregation.is_some() && inner.plan.aggregation.is_some();
         // These see rows in the order in which they come.
         let needs_order = self.has_windows() || self.distinct_on > 0 || self.plan.aggregation.is_some();
@@ -29,6 +30,11 @@ impl Block {
             return None;
         }
         on_rows.into_iter().for_each(|formula| formula.substitute(&|slot| inner.plan.outputs[slot].clone()));
+        // The condition may now compute, and a scan would take an overflow or a division by zero there for NULL.
+        if dialect >= Dialect::V6 && copied > 0 {
+            outer.filter.ignore_errors_of_rows();
+            outer.filter = failing_on_zero(outer.filter.take());
+        }
 
         let mut merged = inner.clone();
         outer.filter.take().conjuncts().into_iter().for_each(|condition| merged.add_condition(condition));

@@ -13,7 +13,7 @@ const GUARDS_MAX: usize = 64;
 
 /// `filter` has been through [`Formula::ignore_errors_of_rows`]. It stays a function so that crates/wasm/deferred.txt can name it.
 #[inline(never)]
-pub(super) fn failing_on_zero(filter: Formula) -> Formula {
+pub fn failing_on_zero(filter: Formula) -> Formula {
     let conjuncts = filter.clone().conjuncts();
     let (mut safe, mut failing) = (Vec::new(), Vec::new());
     for lenient in &conjuncts {
