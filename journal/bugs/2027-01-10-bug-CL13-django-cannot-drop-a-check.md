@@ -16,4 +16,4 @@ state: partly fixed
 
 **Cost.** None.
 
-**What is left.** `SET CONSTRAINTS ... IMMEDIATE` checks no deferred key. After a write it is refused on a network of several members, and on a network of one the keys are checked at the commit.
+**What is left.** `SET CONSTRAINTS ... IMMEDIATE` checks no deferred key. After a write it is refused on a network of several members, and on a network of one the keys are checked at the commit. `cl13_set_constraints_checks_no_deferred_key`, in `crates/troth/tests/open-bugs/proxy.py`, is an expected failure.

@@ -9,6 +9,18 @@ from harness import BugShown, Network, bug_if
 FUNDS = "CREATE TABLE funds (id INT PRIMARY KEY, balance INT);"
 
 
+def cl13_set_constraints_checks_no_deferred_key(net: Network, trigger: bool) -> None:
+    """PostgreSQL reports the orphan at that statement. The control leaves it to the COMMIT."""
+    net.up(f"{FUNDS} CREATE TABLE gifts (id INT PRIMARY KEY, fund INT REFERENCES funds DEFERRABLE INITIALLY DEFERRED);")
+    database = net.proxy()
+    database.execute("BEGIN; INSERT INTO gifts VALUES (1, 7)")
+    try:
+        database.execute("SET CONSTRAINTS ALL IMMEDIATE" if trigger else "COMMIT")
+    except psycopg.errors.ForeignKeyViolation:
+        return
+    raise BugShown("a row without its parent passed the check")
+
+
 def dr14_a_long_list_of_pairs_fails_in_a_transaction(net: Network, trigger: bool) -> None:
     """The control's list is short."""
     net.up(FUNDS)
