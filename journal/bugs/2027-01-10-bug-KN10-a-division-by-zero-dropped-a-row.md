@@ -16,7 +16,7 @@ A constant divisor, `nullif(budget, 0)`, and a divisor that a comparison beside 
 A review of that fix found two ways around it, and both are closed:
 
 - A condition on a column of a view, a `WITH` or a subquery in `FROM` was merged into that query after its divisions had been looked for. They are now looked for again after the merge. An overflow in such a column dropped the row too, and now has the 128 bits of any other condition.
-- A divisor that came from a subquery, or from a single outer row, became a constant, and `spent / 0` went into the scan. A zero now stays with the client, and any other value still goes into the scan.
+- A divisor that came from a subquery, or from a single outer row, became a constant, and `spent / 0` went into the scan. A zero now stays with the client, and any other value still goes into the scan. A write had the same fault: `WHERE id > 9 / (SELECT ...)` changed no row. So a constant that cannot be computed stays with the client too.
 
 **Tests.** `crates/testkit/tests/answers/division.rs`.
 

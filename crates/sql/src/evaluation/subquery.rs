@@ -26,18 +26,21 @@ impl Evaluation {
             }
             _ => {}
         }
-        // An error is left for the rows that come to it, since a CASE may guard it.
-        if are_constants(formula.parts())
-            && !matches!(formula, Formula::Slot(_) | Formula::And(_))
-            && !formula.is_pending()
-            && let Ok(value) = formula.evaluate(&[] as &[Operand])
-            && Operand::bytes_of([&value]) <= CONSTANT_BYTES_MAX
-            // A divisor of zero stays with the client, since a scan would take the quotient for NULL.
-            && !(self.compound.dialect >= Dialect::V6
-                && matches!(formula.callee(), Some(Callee::OnClient))
-                && value == Operand::Int(0))
+        if !are_constants(formula.parts())
+            || matches!(formula, Formula::Slot(_) | Formula::And(_))
+            || formula.is_pending()
         {
-            *formula = Formula::Constant(value);
+            return Ok(());
+        }
+        // An error is left for the rows that come to it, since a CASE may guard it. A scan would take it for NULL, so it stays
+        // with the client, as does a divisor of zero.
+        let keeps_errors = self.compound.dialect >= Dialect::V6;
+        match formula.evaluate(&[] as &[Operand]) {
+            Err(_) if keeps_errors => *formula = Callee::OnClient.of(vec![formula.take()]),
+            Ok(value)
+                if keeps_errors && value == Operand::Int(0) && matches!(formula.callee(), Some(Callee::OnClient)) => {}
+            Ok(value) if Operand::bytes_of([&value]) <= CONSTANT_BYTES_MAX => *formula = Formula::Constant(value),
+            _ => {}
         }
         Ok(())
     }

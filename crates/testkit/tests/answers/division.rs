@@ -87,6 +87,10 @@ fn a_divisor_that_another_query_finds_to_be_zero_fails_too() {
         "SELECT (SELECT count(*) FROM funds WHERE spent / c.cap > 1) FROM caps c",
         "SELECT (SELECT id FROM funds WHERE id = c.id AND spent / c.cap > 1 LIMIT 1) FROM caps c",
         "SELECT id FROM caps c WHERE id = 2 AND EXISTS (SELECT 1 FROM funds WHERE spent / c.cap > 1)",
+        "SELECT c.id FROM caps c, LATERAL (SELECT id FROM funds WHERE spent / c.cap > 1) x WHERE c.id = 2",
+        "UPDATE caps SET cap = 1 WHERE id > 9 / (SELECT min(cap) FROM caps)",
+        "DELETE FROM caps WHERE id > 9 % (SELECT min(cap) FROM caps)",
+        "DELETE FROM funds WHERE spent / (SELECT min(cap) FROM caps) > 1",
     ]);
 }
 
