@@ -36,7 +36,7 @@ use round::{CAPPED_AGE_MS, Chain, Round};
 
 /// The pause after each batch. A lone nonce goes at once, and under load batches form by themselves.
 const BEAT: Duration = Duration::from_millis(10);
-/// The pause of a busy server with no core to spare and near peers, whose clients have no long round trip to wait for as well.
+/// The pause of a busy server with no core to spare. If its clients have a long round trip to wait for as well, it takes a crowd.
 const LONG_BEAT: Duration = Duration::from_millis(20);
 /// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
 /// that came just after another would wait a whole beat on a server with nothing to do.
@@ -49,6 +49,10 @@ const SPACING_LIFE: Duration = Duration::from_secs(10);
 /// Each batch takes several signatures here and at the peers. So batches are also spaced out for this long after it has
 /// had to refuse new clients.
 const OVERLOAD_LIFE: Duration = Duration::from_secs(2);
+/// A batch takes about as much time and as many packets as five queries. Once so many nonces wait, spacing it out further would
+/// save a few percent, and make each of them wait. On a full link it asks every peer, so there it is spaced out all the same.
+/// See `journal/2027-01-10-what-a-query-waits-for.md`.
+const AMPLE_BATCH: usize = 48;
 /// For so long after a round has found no quorum, later ones prove the stall without waiting for one.
 const NO_QUORUM_LIFE: Duration = Duration::from_millis(500);
 /// It starts to look for a quorum this soon, so that the crowd need not wait when the proof is due. Each query that waited
@@ -166,7 +170,8 @@ impl Timekeeper {
                 biased;
                 () = &mut pause => {
                     self.age_rounds(beat, &clock, &mut to_peers);
-                    held_for = held_for.saturating_sub(beat);
+                    let is_ample = wishes.len() >= AMPLE_BATCH && self.proof_left().is_zero() && !self.status.link_is_full();
+                    held_for = if is_ample { Duration::ZERO } else { held_for.saturating_sub(beat) };
                     if !held_for.is_zero() {
                         pause.set(clock.sleep(beat).fuse());
                         continue;
@@ -184,7 +189,7 @@ impl Timekeeper {
             };
             let batch =
                 Vec::from_iter(first.into_iter().chain(iter::from_fn(|| wishes.try_recv().ok())).take(BATCH_MAX));
-            let is_busy = batch.len() > 1 && spare_batches == 0;
+            let (is_busy, is_crowd) = (batch.len() > 1 && spare_batches == 0, batch.len() >= AMPLE_BATCH);
             if batch.is_empty() {
                 spare_batches = SPARE_BATCHES_MAX.min(spare_batches + 1);
             } else {
@@ -196,16 +201,16 @@ impl Timekeeper {
             if !pause.is_terminated() {
                 spare_batches -= 1;
             } else if !self.rounds.is_empty() {
-                beat = if is_busy { self.busy_beat() } else { BEAT };
+                beat = if is_busy { self.busy_beat(is_crowd) } else { BEAT };
                 pause.set(clock.sleep(beat).fuse());
             }
         }
     }
 
     /// Smaller batches take more packets too, so a link that has lately been full rules them out.
-    fn busy_beat(&self) -> Duration {
+    fn busy_beat(&self, is_crowd: bool) -> Duration {
         let has_room = self.status.has_spare_core() && self.spacing_left.is_zero() && !self.status.link_is_full();
-        if !has_room && self.peers.are_enough_near() { LONG_BEAT } else { BEAT }
+        if !has_room && (is_crowd || self.peers.are_enough_near()) { LONG_BEAT } else { BEAT }
     }
 
     fn begin_round(

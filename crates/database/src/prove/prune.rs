@@ -3,14 +3,17 @@
 //! The rule never seals a row that is shown. So where the search for the last row has found such rows, the nodes above
 //! them are opened without being judged.
 
+mod page;
+
 use super::{
     Budget,
     frontier::{Finding, Reached, Survey},
     judge::{Judge, Scope},
     piece::Gathered,
-    subproof::{Recording, Step},
+    steps::{Recording, Step, Steps},
     trie::{Stop, Trie},
 };
+pub use page::Unhashed;
 use smallvec::SmallVec;
 use troth_model::{
     Match, Need, Place, Requirement, Summary, Value,
@@ -20,21 +23,30 @@ use troth_model::{
 };
 use troth_trie::{Node, Opened, ReadBudget, Stretch};
 
-pub struct Pruning<'a> {
+pub struct Pruning<'a, 'out> {
     pub trie: &'a Trie<'a>,
     pub requirement: &'a Requirement<'a>,
     /// It stops once `left.nodes` are used up, or the reply is longer than `left.bytes`.
     pub left: &'a mut Budget,
     pub gathered: Option<&'a mut Gathered>,
-    pub writer: ProofWriter<'a>,
+    pub writer: ProofWriter<'out>,
     /// It is set only while the subtree that is to be recorded is being written.
     pub recording: Option<&'a mut Recording>,
+    pub unhashed: Option<Unhashed<'a>>,
 }
 
 /// What to do with one subtree's [part of the proof](super::subproof).
 pub enum Reuse<'a> {
-    Replay { top: Node<'a>, steps: &'a [u8] },
-    Record { top: Node<'a>, recording: &'a mut Recording },
+    Replay {
+        top: Node<'a>,
+        steps: &'a [u8],
+    },
+    /// The `earlier` steps are those of another version of the subtree, with the same last row.
+    Record {
+        top: Node<'a>,
+        recording: &'a mut Recording,
+        earlier: Steps<'a>,
+    },
 }
 
 /// A node that is still to be written.
@@ -46,43 +58,53 @@ struct Ahead<'a> {
     finding: Finding,
 }
 
-impl<'a> Pruning<'a> {
-    /// `surveyed` is the trie's top in `survey`.
+impl Budget {
+    /// Takes nodes of this `weight` from what is left, for a reply that has reached this `length`.
+    #[inline(always)]
+    fn spend(&mut self, weight: usize, length: usize) -> Result<(), Stop> {
+        self.nodes = self.nodes.checked_sub(weight).filter(|_| length <= self.bytes).ok_or(Stop::OverBudget)?;
+        Ok(())
+    }
+}
+
+impl<'a> Pruning<'a, '_> {
+    /// `surveyed` is the trie's top in `survey`. The caller must complete the proof with what this returns.
     pub fn write(
         mut self,
         survey: &Survey<'a>,
         surveyed: Option<&Reached<'a>>,
         mut reuse: Option<Reuse<'a>>,
-    ) -> Result<(), Stop> {
+    ) -> Result<Option<Unhashed<'a>>, Stop> {
         let Self { trie, requirement, .. } = self;
         let Some(top) = trie.top else {
             self.left.nodes = self.left.nodes.checked_sub(1).ok_or(Stop::OverBudget)?;
-            return Ok(self.writer.write(proof::Node::Empty)?);
+            self.writer.write(proof::Node::Empty)?;
+            return Ok(None);
         };
         let known = |&Reached { node, scope, finding, .. }| Ahead { node, scope, finding };
         let (mut ahead, mut judge) = (SmallVec::<[Ahead; 48]>::new(), Judge::default());
         ahead.push(surveyed.map_or(Ahead { node: top, scope: Scope::UNKNOWN, finding: Finding::Nothing }, known));
         // How many of the nodes ahead come after the subtree that is being recorded.
-        let mut unrecorded = 0;
+        let (mut unrecorded, mut earlier) = (0, Steps::default());
         while let Some(Ahead { node, mut scope, finding }) = ahead.pop() {
             if ahead.len() < unrecorded {
-                self.recording = None;
+                self.end_recording();
+            } else if let Some(recording) = &mut self.recording {
+                recording.end_parts(ahead.len() + 1);
             }
             match reuse.take_if(|(Reuse::Replay { top, .. } | Reuse::Record { top, .. })| top.seal() == node.seal()) {
                 Some(Reuse::Replay { steps, .. }) => {
                     self.replay(steps, &mut judge)?;
                     continue;
                 }
-                Some(Reuse::Record { recording, .. }) => (self.recording, unrecorded) = (Some(recording), ahead.len()),
+                Some(Reuse::Record { recording, earlier: steps, .. }) => {
+                    (self.recording, unrecorded, earlier) = (Some(recording), ahead.len(), steps);
+                }
                 None => {}
             }
             let (need, shown) = match finding {
                 // The search opens nothing that lies wholly after the last row.
-                Finding::Opened(left) => {
-                    self.show(proof::weight(node.seal()), None)?;
-                    ahead.extend([known(&survey.0[left + 1]), known(&survey.0[left])]);
-                    continue;
-                }
+                Finding::Opened(_) => (Need::Open, 0),
                 _ if scope.in_piece == Match::None => {
                     judge.skip();
                     (Need::Nothing, 0)
@@ -99,7 +121,22 @@ impl<'a> Pruning<'a> {
                     (need, 0)
                 }
             };
+            if let Some(recording) = &mut self.recording
+                && matches!(need, Need::Open | Need::Everything)
+                && node.spans_a_base()
+            {
+                if let Some(steps) = earlier.below(node) {
+                    recording.copy_part(earlier, node);
+                    self.replay(steps, &mut judge)?;
+                    continue;
+                }
+                recording.begin_part(node, ahead.len());
+            }
             match need {
+                _ if let Finding::Opened(left) = finding => {
+                    self.show(proof::weight(node.seal()), None)?;
+                    ahead.extend([known(&survey.0[left + 1]), known(&survey.0[left])]);
+                }
                 Need::Nothing | Need::Summary => {
                     if need == Need::Summary && self.gathered.is_some() {
                         self.gather_group(judge.decoded(trie, requirement, node)?);
@@ -112,6 +149,7 @@ impl<'a> Pruning<'a> {
                     }
                 }
                 Need::Everything => self.show_all(node)?,
+                Need::Open if self.write_if_bare(node, scope, shown, &mut judge)? => {}
                 Need::Open => match trie.open(node)? {
                     Opened::Row(row) => self.show(proof::weight(node.seal()), Some(row))?,
                     Opened::Branch { left, right, .. } => {
@@ -123,7 +161,16 @@ impl<'a> Pruning<'a> {
                 },
             }
         }
-        Ok(())
+        self.end_recording();
+        Ok(self.unhashed)
+    }
+
+    #[inline]
+    fn end_recording(&mut self) {
+        if let Some(recording) = self.recording.take() {
+            recording.end_parts(0);
+            self.unhashed.iter_mut().for_each(|unhashed| unhashed.complete_recording(recording.steps_mut()));
+        }
     }
 
     #[inline(never)]
@@ -132,12 +179,14 @@ impl<'a> Pruning<'a> {
         while !reader.0.is_empty() {
             let Step { weight, branches, is_sealed, padded, length } = Step::read(&mut reader)?;
             self.spend(weight)?;
+            if !is_sealed && length > 0 {
+                self.writer.write_branches_and_row(branches, padded, length);
+                continue;
+            }
+            (0..branches).try_for_each(|_| self.writer.write(proof::Node::Branch))?;
             if is_sealed {
-                (0..branches).try_for_each(|_| self.writer.write(proof::Node::Branch))?;
                 judge.skip();
                 judge.seal(self.trie, &padded[..length], &mut self.writer)?;
-            } else {
-                self.writer.write_branches_and_row(branches, padded, length);
             }
         }
         Ok(())
@@ -167,7 +216,7 @@ impl<'a> Pruning<'a> {
         match (&mut self.recording, row) {
             (None, _) => {}
             (Some(recording), None) => recording.add_branch(weight),
-            (Some(recording), Some(row)) => recording.add(weight, 0, false, row),
+            (Some(recording), Some(row)) => _ = recording.add(weight, 0, false, row),
         }
         let Some(row) = row else { return Ok(self.writer.write(proof::Node::Branch)?) };
         self.writer.write(proof::Node::Row(row))?;
@@ -176,9 +225,7 @@ impl<'a> Pruning<'a> {
 
     #[inline(always)]
     fn spend(&mut self, weight: usize) -> Result<(), Stop> {
-        let nodes = self.left.nodes.checked_sub(weight);
-        self.left.nodes = nodes.filter(|_| self.writer.length() <= self.left.bytes).ok_or(Stop::OverBudget)?;
-        Ok(())
+        self.left.spend(weight, self.writer.length())
     }
 
     fn gather_group(&mut self, summary: &Summary) {
