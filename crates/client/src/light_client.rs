@@ -378,13 +378,17 @@ impl<D: Platform> LightClientOn<D> {
         buffers: &Buffers,
     ) -> Result<Dated<Q::Answer>, Error> {
         task.is_last_known = self.reads_last_known;
+        task.is_optional &= self.write_began.is_none();
+        if D::FETCHES_HINTS && task.is_optional {
+            Box::pin(self.ask_after_absence(budget)).await;
+        }
         let mut heard_before = 0;
         let mut calls = Vec::new();
         let mut event = Event::Wake;
         let began = self.now().steady;
         let is_awaited = &AtomicBool::new(false);
         let (mut cross_check, mut is_unchecked) = (None, false);
-        let mut hint = if D::FETCHES_HINTS { self.seek_hint(task.expected(), began, budget) } else { None };
+        let mut hint = if D::FETCHES_HINTS { self.seek_hint(task.expected(), began, false, budget) } else { None };
         let mut cross_check_at =
             self.cross_check_delay(task.deadline().saturating_sub(began)).map(|delay| began + delay);
         loop {
@@ -427,11 +431,12 @@ impl<D: Platform> LightClientOn<D> {
             event = poll_fn(|context| {
                 let polled = Pin::new(&mut next).poll(context);
                 cross_check.take_if(|(calls, _)| calls.as_mut().poll(context).is_ready());
-                if D::FETCHES_HINTS
+                while D::FETCHES_HINTS
                     && polled.is_pending()
                     && let Some(Poll::Ready(is_found)) = hint.as_mut().map(|hint| Pin::new(hint).poll(context))
                 {
-                    hint = None;
+                    let is_unheard = task.is_optional && heard.load(Ordering::Relaxed) == 0;
+                    hint = self.seek_hint(task.expected(), self.now().steady, true, budget).filter(|_| is_unheard);
                     if is_found {
                         task.reconsider_hedge(&self.client(), self.now());
                         return Poll::Ready(Event::Wake);

@@ -17,6 +17,7 @@ mod late_writes;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;
+mod overload;
 mod patience;
 mod platform;
 mod restarts;

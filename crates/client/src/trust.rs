@@ -6,6 +6,7 @@ pub mod cached;
 pub mod client;
 pub mod clock;
 pub mod cross_checks;
+pub(crate) mod overload;
 pub mod question;
 pub mod signature_cache;
 mod stall;

@@ -8,5 +8,6 @@ pub mod freshness;
 pub mod header;
 pub mod history;
 pub mod network;
+pub mod overload;
 pub mod url;
 pub mod version;

@@ -32,6 +32,7 @@ pub use chain::{
     header::Header,
     history::{History, Restart},
     network::{Cache, Checked, Committee, Genesis, Network, Publisher, ServerAddress},
+    overload::OverloadNote,
     url,
     version::{Height, Version},
 };

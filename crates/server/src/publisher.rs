@@ -6,6 +6,7 @@
 mod check;
 mod health;
 mod hints;
+mod overload;
 mod port;
 
 use parking_lot::Mutex;
@@ -145,6 +146,7 @@ async fn publish(file: &Path, checker: &mut Checker, signer: &Signer) -> Result<
     {
         new.unresponsive.clone_from(&old.unresponsive);
         new.slow_ms = old.slow_ms;
+        new.overload.clone_from(&old.overload);
     }
     if undated(&latest) == undated(&before) {
         replace(file, &network)?;
@@ -159,13 +161,13 @@ async fn publish_hint(file: &Path, health: &mut Option<Health>, hints: &Hints) -
         return Ok(None);
     }
     let kept = health.take().filter(|health| health.is_of(&before));
-    let (unresponsive, slow_ms) = health.insert(kept.map_or_else(|| Health::new(&before), Ok)?).hint().await;
+    let (unresponsive, slow_ms, overload) = health.insert(kept.map_or_else(|| Health::new(&before), Ok)?).hint().await;
     // A check may have given the file a new date meanwhile.
     let latest = read(file)?;
     let Some(checked) = latest.checked.as_ref().filter(|_| undated(&latest) == undated(&before)) else {
         return Ok(None);
     };
-    let hinted = Checked { unresponsive, slow_ms, ..*checked };
+    let hinted = Checked { unresponsive, slow_ms, overload, ..*checked };
     hints.set(&latest, &hinted);
     if hinted == *checked {
         return Ok(None);

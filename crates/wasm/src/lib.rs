@@ -105,7 +105,7 @@ impl Core {
     }
 
     /// `unresponsive` has two bytes for each position, the lower first.
-    pub fn hint(&self, unresponsive: Option<Vec<u8>>, slow_ms: u16, until_ms: f64) {
+    pub fn hint(&self, unresponsive: Option<Vec<u8>>, slow_ms: u16, until_ms: f64, overload: Vec<u8>) {
         let positions = |bytes: Vec<u8>| bytes.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
         let until = troth_model::Timestamp(until_ms as u64);
         self.light_client.take_hint(&troth_model::Checked {
@@ -113,6 +113,7 @@ impl Core {
             until,
             unresponsive: unresponsive.map(positions),
             slow_ms: Some(slow_ms),
+            overload,
         });
     }
 

@@ -1,5 +1,6 @@
 import { type Failure, TrothError, type Warrant } from "troth";
 import { Cell } from "./cell";
+import { keepHintFresh } from "./hints";
 import { reconnect } from "./trust";
 
 export interface Lie extends Failure {
@@ -16,7 +17,7 @@ export const fork = new Cell<TrothError | undefined>(undefined);
 /** Every call to the servers goes through this, so that no lie is caught in silence. */
 export async function witness<T extends object>(call: Promise<T>): Promise<T> {
   try {
-    const result = await call;
+    const result = await keepHintFresh(call);
     const { warrant, lastKnown, error } = result as { warrant?: Warrant; lastKnown?: object; error?: TrothError };
     note(warrant ?? lastKnown ?? error);
     return result;

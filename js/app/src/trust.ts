@@ -146,6 +146,14 @@ export async function refresh(): Promise<void> {
   else if (network.phone.servers.join() !== phone.servers.join()) moved.set(network);
 }
 
+/** Gives the phone the hint of the newest file, if a publisher keeps that. */
+export async function fetchHint(): Promise<void> {
+  if (!trusted?.text.includes('"checked"')) return;
+  await download(BESIDE)
+    .then(({ text }) => trusted.phone.hint(text))
+    .catch(() => {});
+}
+
 function beside(): Promise<Network | undefined> {
   return download(BESIDE)
     .then(({ text }) => open(text, BESIDE))

@@ -276,8 +276,8 @@ export class LocalEngine {
     this.#core.vouch(ms);
   }
 
-  async hint(unresponsive: number[] | undefined, slowMs: number, untilMs: number) {
-    this.#core.hint(unresponsive && new Uint8Array(Uint16Array.from(unresponsive).buffer), slowMs, untilMs);
+  async hint(unresponsive: number[] | undefined, slowMs: number, untilMs: number, overload: Uint8Array) {
+    this.#core.hint(unresponsive && new Uint8Array(Uint16Array.from(unresponsive).buffer), slowMs, untilMs, overload);
   }
 
   async resume() {

@@ -59,6 +59,7 @@ impl<Q: Question> RequestTask<Q> {
     #[must_use]
     pub fn through_caches(mut self, cache_use: CacheUse, client: &Client) -> Self {
         let limits = &client.limits;
+        self.is_optional = !limits.undated;
         let is_wanted = cache_use == CacheUse::Always || cache_use == CacheUse::Public && limits.learns_addresses;
         if is_wanted && !client.signature_cache.caches.is_empty() && !limits.strict && !limits.undated {
             self.detour.tries_left = TRIES_MAX;
@@ -105,6 +106,10 @@ impl<Q: Question> RequestTask<Q> {
             _ => {}
         }
         step
+    }
+
+    pub(super) fn awaits_cache(&self) -> bool {
+        self.detour.called.is_some()
     }
 
     /// The call is late by `ends` at the latest.

@@ -52,7 +52,7 @@ fn faulty(stage: &Stage, call: &Call, way: usize, delay: Duration) -> Response {
 fn draw_hint(random: &mut fastrand::Rng) -> Checked {
     let unresponsive = random.choice([None, Some(vec![]), Some(vec![0]), Some(vec![0, 1, 2])]).unwrap();
     let slow_ms = random.choice([None, None, Some(400), Some(Checked::OVERLOADED_MS)]).unwrap();
-    Checked { at: START, until: START.after(300_000 * MS), unresponsive, slow_ms }
+    Checked { at: START, until: START.after(300_000 * MS), unresponsive, slow_ms, overload: Vec::new() }
 }
 
 /// Returns whether it has succeeded.

@@ -67,7 +67,8 @@ fn a_query_stays_for_a_while_with_a_server_that_shows_the_chain_to_be_late_and_t
 
 #[test]
 fn late_requests_fetch_no_more_hints_once_one_has_shown_load_or_none_has_come() {
-    let overloaded = Checked { at: START, until: START.after(2 * HALT), unresponsive: None, slow_ms: None };
+    let overloaded =
+        Checked { at: START, until: START.after(2 * HALT), unresponsive: None, slow_ms: None, overload: Vec::new() };
     for (hint, most) in [(Some(overloaded), 2), (None, 3)] {
         let phone = phone(Limits { timeout: 2000 * MS, ..Limits::default() }, |_, _| silent());
         phone.platform.hint.replace(Some(hint));

@@ -145,7 +145,13 @@ fn cost(weather: Weather) -> Cost {
     let publishers = vec![Publisher { key: publisher().public(), url: String::new(), file_url: None }];
     let network = Network { publishers, ..STAGE.network.clone() };
     let unresponsive = (weather.hint_ms != Some(Checked::OVERLOADED_MS)).then(Vec::new);
-    let hint = Checked { at: START, until: START.after(300_000 * MS), unresponsive, slow_ms: weather.hint_ms };
+    let hint = Checked {
+        at: START,
+        until: START.after(300_000 * MS),
+        unresponsive,
+        slow_ms: weather.hint_ms,
+        overload: Vec::new(),
+    };
     let signature_cache = std::sync::Arc::new(SignatureCache::new(&network).unwrap());
     let limits = Limits { max_age: Duration::MAX, learns_addresses: false, ..Limits::default() };
     let mut cost = Cost::default();

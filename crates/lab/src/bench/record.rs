@@ -92,6 +92,12 @@ impl Failure {
     pub const OVERFLOW: &str = "not sent: too many waiting";
     pub const NO_SOCKET: &str = "not sent: no socket";
 
+    const OVERLOAD: &str = "network overloaded";
+
+    pub fn is_overload(&self) -> bool {
+        self.kind == Self::OVERLOAD
+    }
+
     pub fn overflow() -> Self {
         Self { kind: Self::OVERFLOW, detail: OVERFLOW.into() }
     }
@@ -115,7 +121,7 @@ fn kind_of(error: &Error) -> &'static str {
     match error {
         Error::Timeout(_) => "timed out",
         Error::Stalled(_) => "chain stalled",
-        Error::Busy(_) => "network overloaded",
+        Error::Busy(_) => Failure::OVERLOAD,
         Error::Refused(_) => "refused by every server",
         _ => "other",
     }

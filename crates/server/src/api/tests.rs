@@ -37,6 +37,7 @@ fn api(threads: &Threads) -> Arc<Api> {
         log_turn: Arc::default(),
         forwarder: None,
         validators: None,
+        excess_percent: Arc::default(),
         floor_wait: Duration::ZERO,
         receipt_wait: Duration::ZERO,
     })

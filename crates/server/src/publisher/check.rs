@@ -93,6 +93,7 @@ impl Checker {
             until: at.after(lease.length),
             unresponsive: None,
             slow_ms: None,
+            overload: Vec::new(),
         });
         Ok((Network { checked, ..network }, (notice.seconds > 0).then(|| (trust.epoch_start(), lease))))
     }
@@ -188,7 +189,7 @@ fn is_authentic(address: &ServerAddress) -> bool {
     address.url.starts_with("https://") || host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
-fn wall_time() -> Timestamp {
+pub(super) fn wall_time() -> Timestamp {
     Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 

@@ -40,6 +40,7 @@ impl Hints {
     fn reply(&self, request: &[u8]) -> Option<Vec<u8>> {
         let newest = self.0.lock();
         let hint = newest.as_ref().filter(|hint| hint.at.elapsed() < AGE_MAX)?;
-        hint.datagrams.reply(request, &(hint.checked.unresponsive.clone(), hint.checked.slow_ms))
+        let Checked { unresponsive, slow_ms, overload, .. } = hint.checked.clone();
+        hint.datagrams.reply(request, &(unresponsive, slow_ms, overload))
     }
 }

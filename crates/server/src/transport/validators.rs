@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
-use troth_model::{Committee, Hash, PublicKey, SecretKey, Signature, Timestamp, wire};
+use troth_model::{Committee, Hash, OverloadNote, PublicKey, SecretKey, Signature, Timestamp, wire};
 use troth_verify::TrustAnchor;
 
 const SCHEME: &str = "Validator ";
@@ -58,6 +58,11 @@ impl Validators {
     /// The `Authorization` header that this validator sends to another. `None` if the recipient is a mirror.
     pub fn credential(&self, recipient: usize) -> Option<String> {
         self.credential_at(recipient, now())
+    }
+
+    /// This validator's word that so many of a hundred new visitors should stay away. `None` if it has left.
+    pub fn overload_note(&self, percent: u8) -> Option<OverloadNote> {
+        Some(OverloadNote::sign(self.network, self.own()?, &self.key, now(), percent))
     }
 
     /// The share of the validator that made a request. `None` if its credential is bad or used.

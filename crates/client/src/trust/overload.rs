@@ -1,0 +1,48 @@
+//! Whether validators have signed that this visitor is one of those whom the network cannot carry.
+//!
+//! A server's own refusal cannot end a query, or a liar could send the client away. But a query that all servers refuse takes five
+//! times the packets of one that is answered, so a crowd that found out for itself would fill the links for good. It therefore goes
+//! by the notes of more validators than liars can sway. Whoever passes those on needs no trust.
+
+use crate::{Client, Now};
+use std::time::Duration;
+use troth_model::{BacklogProof, OverloadNote};
+
+/// A visitor stays away for this long, unless a newer hint comes first.
+const ABSENCE: Duration = Duration::from_secs(3);
+/// It keeps its place for about one visit. Then others have their turn.
+const PLACE_LIFE: Duration = Duration::from_secs(20);
+
+/// All times are by the monotonic clock.
+#[derive(Debug, Default)]
+pub(crate) struct Place {
+    /// Among a hundred visitors, of whom the first stay away.
+    number: u8,
+    kept_until: Duration,
+    /// It is zero unless the latest hint has turned this visitor away.
+    pub stays_away_until: Duration,
+}
+
+impl Client {
+    /// Judges this visitor's place by `notes`, instead of any earlier ones.
+    pub(crate) fn take_overload_notes(&mut self, notes: &[u8], now: Now) {
+        if now.steady >= self.place.kept_until {
+            (self.place.number, self.place.kept_until) = (self.selector.draw_percentile(), now.steady + PLACE_LIFE);
+        }
+        let (trust, place) = (self.signature_cache.trust(), self.place.number);
+        // A visitor has no time reading before its first answer. One whose clock is wrong finds no note fresh, and dials.
+        let time = self.time(now).unwrap_or(now.wall);
+        let mut last = None;
+        let mut against = OverloadNote::decode_all(notes).filter(|note| {
+            let is_next = last < Some(note.server);
+            last = last.max(Some(note.server));
+            is_next && place < note.percent && note.holds(trust.id(), trust.committee(), time)
+        });
+        let is_out = against.nth(BacklogProof::notes_needed(trust.committee()) - 1).is_some();
+        if is_out {
+            // So it does not come back whenever the figure wavers, and pay a handshake for the rest of its visit.
+            self.place.number /= 2;
+        }
+        self.place.stays_away_until = if is_out { now.steady + ABSENCE } else { Duration::ZERO };
+    }
+}
