@@ -123,7 +123,7 @@ async fn watch(args: &Args, light_client: &LightClient) -> Result<Report> {
 }
 
 pub fn is_outage(error: &Error) -> bool {
-    matches!(error, Error::Timeout(_) | Error::Late(_) | Error::Stalled(_) | Error::Refused(_))
+    matches!(error, Error::Timeout(_) | Error::Late(_) | Error::Stalled(_) | Error::Refused(_) | Error::Busy(_))
         || error.is_home_locked()
 }
 

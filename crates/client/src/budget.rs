@@ -54,9 +54,13 @@ impl Budget {
         Self { began, deadline, servers: servers as u32, spent: Default::default() }
     }
 
+    pub fn spent(&self, purpose: Purpose) -> u32 {
+        self.spent[purpose as usize].load(Relaxed)
+    }
+
     /// When the latest call for this purpose was allowed, or will be.
     pub fn allowed_at(&self, purpose: Purpose) -> Duration {
-        let excess = self.spent[purpose as usize].load(Relaxed).saturating_sub(purpose.allowance(self.servers));
+        let excess = self.spent(purpose).saturating_sub(purpose.allowance(self.servers));
         self.began + Duration::from_secs(excess.into())
     }
 }

@@ -12,8 +12,8 @@ mod schema;
 mod writing;
 
 use crate::{
-    Accepted, Backoff, Call, Client, Delivery, Error, Event, Fault, Limits, Now, Page, PageRequest, PagedQuery,
-    Platform, Question, RequestTask, SharedClient, SignatureCache, Step, TrustedState, Warrant,
+    Accepted, Backoff, Call, Client, Delivery, Error, Event, Fault, HintSource, Limits, Now, Page, PageRequest,
+    PagedQuery, Platform, Question, RequestTask, SharedClient, SignatureCache, Step, TrustedState, Warrant,
     budget::{Budget, Device, Purpose},
     request::buffers::Buffers,
     trust::clock::TimeBound,
@@ -388,7 +388,7 @@ impl<D: Platform> LightClientOn<D> {
         let began = self.now().steady;
         let is_awaited = &AtomicBool::new(false);
         let (mut cross_check, mut is_unchecked) = (None, false);
-        let mut hint = if D::FETCHES_HINTS { self.seek_hint(task.expected(), began, false, budget) } else { None };
+        let mut hint = if D::FETCHES_HINTS { self.seek_hint(task.expected(), began, None, budget) } else { None };
         let mut cross_check_at =
             self.cross_check_delay(task.deadline().saturating_sub(began)).map(|delay| began + delay);
         loop {
@@ -436,7 +436,13 @@ impl<D: Platform> LightClientOn<D> {
                     && let Some(Poll::Ready(is_found)) = hint.as_mut().map(|hint| Pin::new(hint).poll(context))
                 {
                     let is_unheard = task.is_optional && heard.load(Ordering::Relaxed) == 0;
-                    hint = self.seek_hint(task.expected(), self.now().steady, true, budget).filter(|_| is_unheard);
+                    let source = match budget.spent(Purpose::Hint) {
+                        1 if !is_found => Some(HintSource::File),
+                        0 | 1 => Some(HintSource::Datagram),
+                        _ => None,
+                    };
+                    hint = self.seek_hint(task.expected(), self.now().steady, source, budget);
+                    hint.take_if(|_| !is_unheard || source.is_none());
                     if is_found {
                         task.reconsider_hedge(&self.client(), self.now());
                         return Poll::Ready(Event::Wake);

@@ -3,7 +3,7 @@
 //! A page gets it with the app. An installed client has only an old file, and cannot tell a dead machine from a full link, or
 //! three silent servers from an overload. So it asks the publishers by datagram: beside the first call of a visit, and otherwise
 //! once a reply is late. Where no datagram gets through, it fetches the publisher's file, which takes a connection.
-//! Once a hint shows load, or none comes, it asks no more for a while. Only a query that no server has replied to goes on asking,
+//! Once a hint shows load, or none comes, it asks no more for a while. Only a query that no server has replied to asks once more,
 //! since [a proof of the overload](crate::trust::overload) would spare the servers far more calls than that.
 
 use crate::{Expected, HintSource, LightClientOn, Platform, budget::Budget, trust::accept::DETOUR};
@@ -11,8 +11,8 @@ use futures_util::future::{Either, select};
 use std::{pin::pin, time::Duration};
 use troth_model::Checked;
 
-/// A query that no server replies to asks for another hint after this long, and gives a datagram as long before it fetches the file.
-const REFRESH_PAUSE: Duration = Duration::from_millis(1500);
+/// A query that no server replies to asks for another hint after this long.
+const REFRESH_PAUSE: Duration = Duration::from_millis(2500);
 /// It lets two publishers reply.
 const RETURN_WAIT_MAX: Duration = Duration::from_millis(500);
 
@@ -27,31 +27,32 @@ impl<D: Platform> LightClientOn<D> {
     }
 
     /// Returns work to run beside a request that `began` then, unless a hint would be of no use to it. The work gives whether it
-    /// has found one. It `is_refresh` if the request has sought one already.
+    /// has found one. A request that has sought one already names a source to `refresh` it from.
     pub(super) fn seek_hint(
         &self,
         expected: Expected,
         began: Duration,
-        is_refresh: bool,
+        refresh: Option<HintSource>,
         budget: &Budget,
     ) -> Option<impl Future<Output = bool> + Unpin> {
         let client = self.platform.can_fetch_hint().then(|| self.client())?;
         let (selector, limits) = (&client.selector, client.limits);
-        let patience =
-            if is_refresh { REFRESH_PAUSE } else { selector.patience(None, limits.patience, began) + DETOUR };
+        let patience = selector.patience(None, limits.patience, began) + DETOUR;
         // A program that has named its server must be told if that fails.
         let is_settled = selector.is_connected(began) || selector.is_favourite_preferred();
         let asked_at = began.saturating_add(match expected {
-            _ if is_refresh => REFRESH_PAUSE,
+            _ if refresh.is_some() => REFRESH_PAUSE,
             Expected::Held => selector.patience(None, limits.write_patience / 3, began),
             _ if is_settled => selector.patience(selector.favourite(), limits.patience, began) + DETOUR,
             _ => Duration::ZERO,
         });
         (limits.hedging && selector.servers() > 1).then(|| {
             Box::pin(async move {
-                let datagram = pin!(self.fetch_hint(HintSource::Datagram, asked_at, is_refresh, budget));
-                let file =
-                    pin!(self.fetch_hint(HintSource::File, asked_at.saturating_add(patience), is_refresh, budget));
+                if let Some(source) = refresh {
+                    return self.fetch_hint(source, asked_at, true, budget).await;
+                }
+                let datagram = pin!(self.fetch_hint(HintSource::Datagram, asked_at, false, budget));
+                let file = pin!(self.fetch_hint(HintSource::File, asked_at.saturating_add(patience), false, budget));
                 match select(datagram, file).await {
                     Either::Left((is_found, other)) | Either::Right((is_found, other)) => is_found || other.await,
                 }
@@ -63,6 +64,7 @@ impl<D: Platform> LightClientOn<D> {
     pub(super) async fn ask_after_absence(&self, budget: &Budget) {
         let (now, until) = (self.now().steady, self.client().place.stays_away_until);
         if !until.is_zero() && until <= now && self.platform.can_fetch_hint() {
+            self.client().place.stays_away_until = Duration::ZERO;
             let late = self.platform.sleep_until(now + RETURN_WAIT_MAX.min(budget.deadline.saturating_sub(now) / 8));
             select(pin!(self.fetch_hint(HintSource::Datagram, now, true, budget)), pin!(late)).await;
         }
@@ -78,8 +80,7 @@ impl<D: Platform> LightClientOn<D> {
             false => self.client().selector.take_turn_to_fetch_hint(source, at),
         };
         if !has_turn {
-            // The file is only for want of a datagram.
-            return is_refresh && source == HintSource::Datagram;
+            return false;
         }
         let Some(checked) = self.platform.fetch_hint(source, budget).await else { return false };
         self.take_hint(&checked);

@@ -182,7 +182,9 @@ impl PagedQuery {
         let is_refusal = |failure: &Failure| matches!(failure.fault, Fault::Refused { .. });
         match error {
             // The answer has moved on meanwhile, so it did not depend on this request.
-            Error::Refused(Failures(failures)) | Error::Timeout(Failures(failures))
+            Error::Refused(Failures(failures))
+            | Error::Timeout(Failures(failures))
+            | Error::Busy(Failures(failures))
                 if self.replies() > request.replies_before =>
             {
                 Ok(failures)

@@ -59,7 +59,7 @@ impl<Q: Question> RequestTask<Q> {
     #[must_use]
     pub fn through_caches(mut self, cache_use: CacheUse, client: &Client) -> Self {
         let limits = &client.limits;
-        self.is_optional = !limits.undated;
+        self.is_optional = !limits.undated && self.question.is_about_now();
         let is_wanted = cache_use == CacheUse::Always || cache_use == CacheUse::Public && limits.learns_addresses;
         if is_wanted && !client.signature_cache.caches.is_empty() && !limits.strict && !limits.undated {
             self.detour.tries_left = TRIES_MAX;

@@ -42,7 +42,7 @@ fn absentees(stage: &Stage, notes: &[OverloadNote]) -> usize {
 #[test]
 fn as_many_visitors_stay_away_as_seven_validators_have_signed_for() {
     let stage = Stage::new();
-    assert_eq!(absentees(&stage, &notes(&stage, 5..12, 100, START)), 200);
+    assert!((180..200).contains(&absentees(&stage, &notes(&stage, 5..12, u8::MAX, START))));
     let beside_liars = [notes(&stage, 0..3, 100, START), notes(&stage, 3..9, 30, START)].concat();
     assert!((40..80).contains(&absentees(&stage, &beside_liars)));
 }
@@ -79,7 +79,7 @@ fn liars_and_a_publisher_can_keep_nobody_away() {
 fn notes_of_liars_that_do_not_hold_take_nothing_from_the_others() {
     let stage = Stage::new();
     let lapsed = notes(&stage, 0..3, 100, Timestamp(0));
-    assert_eq!(absentees(&stage, &[lapsed, notes(&stage, 3..10, 100, START)].concat()), 200);
+    assert!(absentees(&stage, &[lapsed, notes(&stage, 3..10, 100, START)].concat()) >= 180);
 }
 
 #[test]
@@ -116,4 +116,20 @@ fn a_query_that_is_under_way_dials_no_more_but_waits_for_its_call() {
     assert!(matches!(task.step(&mut client, now(2 * SECOND), Event::Wake), Step::Wait { call: None, .. }));
     let refused = returned(call.server, Err(Fault::NotConnected("refused".into())));
     assert!(matches!(task.step(&mut client, now(2 * SECOND), refused), Step::Done(Err(Error::Busy(_)))));
+}
+
+#[test]
+fn endless_notes_keep_a_client_away_for_20_seconds_at_a_time_and_never_from_a_server_that_it_has_named() {
+    let stage = Stage::new();
+    let mut client = stage.client(SERVERS, 0);
+    let mut is_away_at = |second: u32| {
+        tell(&mut client, &notes(&stage, 0..7, 100, now(second * SECOND).wall), second * SECOND);
+        stays_away(&mut client, second * SECOND)
+    };
+    assert_eq!([0, 19, 20, 39].map(&mut is_away_at), [true, true, false, false]);
+
+    let mut client = stage.client(SERVERS, 0);
+    client.prefer(3);
+    tell(&mut client, &notes(&stage, 0..7, 100, START), Duration::ZERO);
+    assert!(!stays_away(&mut client, Duration::ZERO));
 }

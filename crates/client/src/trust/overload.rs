@@ -5,13 +5,16 @@
 //! by the notes of more validators than liars can sway. Whoever passes those on needs no trust.
 
 use crate::{Client, Now};
-use std::time::Duration;
+use std::{mem::take, time::Duration};
 use troth_model::{BacklogProof, OverloadNote};
 
 /// A visitor stays away for this long, unless a newer hint comes first.
 const ABSENCE: Duration = Duration::from_secs(3);
-/// It keeps its place for about one visit. Then others have their turn.
+/// It keeps its place for about one visit. One that has stayed away then dials for as long, whatever the notes say.
+/// So neither a wrong clock nor the keys of a retired committee can keep it from ever hearing of a server.
 const PLACE_LIFE: Duration = Duration::from_secs(20);
+/// No note counts for more.
+const PERCENT_MAX: u8 = 95;
 
 /// All times are by the monotonic clock.
 #[derive(Debug, Default)]
@@ -19,6 +22,7 @@ pub(crate) struct Place {
     /// Among a hundred visitors, of whom the first stay away.
     number: u8,
     kept_until: Duration,
+    was_out: bool,
     /// It is zero unless the latest hint has turned this visitor away.
     pub stays_away_until: Duration,
 }
@@ -27,7 +31,8 @@ impl Client {
     /// Judges this visitor's place by `notes`, instead of any earlier ones.
     pub(crate) fn take_overload_notes(&mut self, notes: &[u8], now: Now) {
         if now.steady >= self.place.kept_until {
-            (self.place.number, self.place.kept_until) = (self.selector.draw_percentile(), now.steady + PLACE_LIFE);
+            let number = if take(&mut self.place.was_out) { PERCENT_MAX } else { self.selector.draw_percentile() };
+            (self.place.number, self.place.kept_until) = (number, now.steady + PLACE_LIFE);
         }
         let (trust, place) = (self.signature_cache.trust(), self.place.number);
         // A visitor has no time reading before its first answer. One whose clock is wrong finds no note fresh, and dials.
@@ -36,12 +41,12 @@ impl Client {
         let mut against = OverloadNote::decode_all(notes).filter(|note| {
             let is_next = last < Some(note.server);
             last = last.max(Some(note.server));
-            is_next && place < note.percent && note.holds(trust.id(), trust.committee(), time)
+            is_next && place < note.percent.min(PERCENT_MAX) && note.holds(trust.id(), trust.committee(), time)
         });
         let is_out = against.nth(BacklogProof::notes_needed(trust.committee()) - 1).is_some();
         if is_out {
             // So it does not come back whenever the figure wavers, and pay a handshake for the rest of its visit.
-            self.place.number /= 2;
+            (self.place.number, self.place.was_out) = (place / 2, true);
         }
         self.place.stays_away_until = if is_out { now.steady + ABSENCE } else { Duration::ZERO };
     }

@@ -9,6 +9,13 @@ pub enum AddressPrefix {
     V6(u64),
 }
 
+impl AddressPrefix {
+    /// A home or an office may have a whole /48.
+    pub fn site(self) -> Self {
+        if let Self::V6(prefix) = self { Self::V6(prefix & !0xffff) } else { self }
+    }
+}
+
 impl From<IpAddr> for AddressPrefix {
     fn from(address: IpAddr) -> Self {
         match address.to_canonical() {

@@ -19,32 +19,55 @@ const STEEPNESS: f64 = 1.5;
 const RELEASE_S: f64 = 2.0;
 /// Some must always come, or nothing would show that there is room again.
 const WELCOME_MIN: f64 = 0.05;
-/// Visitors wait out a burst that is no longer than this, such as when others' servers die. A full link cannot wait.
-const BURST_S: f64 = 3.0;
+/// Visitors wait out a burst that is no longer than this, such as when other servers die. A full link cannot wait.
+const BURST_S: f64 = 2.0;
+/// Fewer connections a second could fill no link, even if all their queries failed. A crowd is remembered for a while, since the gate cuts it.
+const CROWD_PER_S: f64 = 20.0;
+const CROWD_MEMORY_S: f64 = 30.0;
+
+/// What shuts the gate just now, as far as no stranger can feign it.
+pub struct Shortage {
+    pub is_own: bool,
+    pub is_link_full: bool,
+}
 
 pub struct Excess {
     mean_share: f64,
     /// The part of the new visitors that should come.
     welcome: f64,
-    /// For how long that has been under 1.
-    lasted_s: f64,
+    /// For how long there has been a shortage beside a crowd, since that was last 1.
+    short_s: f64,
+    /// The connections of about the last second, and the most that those have lately been.
+    admitted: f64,
+    crowd: f64,
     percent: Arc<AtomicU8>,
 }
 
 impl Excess {
     /// It will keep the figure in `percent`.
     pub fn new(percent: Arc<AtomicU8>) -> Self {
-        Self { mean_share: 1.0, welcome: 1.0, lasted_s: 0.0, percent }
+        Self { mean_share: 1.0, welcome: 1.0, short_s: 0.0, admitted: 0.0, crowd: 0.0, percent }
     }
 
-    pub fn step(&mut self, share: f64, is_link_full: bool, elapsed_s: f64) {
+    pub fn note_connection(&mut self) {
+        self.admitted += 1.0;
+    }
+
+    pub fn step(&mut self, share: f64, shortage: Shortage, elapsed_s: f64) {
         let towards = |from: f64, to: f64, time_s: f64| to + (from - to) * (-elapsed_s / time_s).exp();
+        self.admitted = towards(self.admitted, 0.0, 1.0);
+        self.crowd = self.admitted.max(towards(self.crowd, 0.0, CROWD_MEMORY_S));
         self.mean_share = towards(self.mean_share, share, MEMORY_S);
         let fitting = (self.mean_share / SHARE_ENOUGH).powf(STEEPNESS);
         self.welcome = fitting.min(towards(self.welcome, fitting, RELEASE_S)).clamp(WELCOME_MIN, 1.0);
-        let step_s = if is_link_full { BURST_S } else { elapsed_s };
-        self.lasted_s = if self.welcome < 1.0 { self.lasted_s + step_s } else { 0.0 };
-        let welcome = if self.lasted_s < BURST_S { 1.0 } else { self.welcome };
+        self.short_s = match shortage {
+            _ if self.welcome >= 1.0 => 0.0,
+            _ if self.crowd < CROWD_PER_S => self.short_s,
+            Shortage { is_link_full: true, .. } => BURST_S,
+            Shortage { is_own: true, .. } => self.short_s + elapsed_s,
+            _ => self.short_s,
+        };
+        let welcome = if self.short_s < BURST_S { 1.0 } else { self.welcome };
         self.percent.store((100.0 * (1.0 - welcome)) as u8, Relaxed);
     }
 

@@ -5,7 +5,7 @@
 //! So that a few addresses cannot crowd those out, it goes by newcomers alone while there are enough of them.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -36,9 +36,15 @@ const DRIFT_END_S: f64 = 1.0;
 /// No chance makes a handshake so much quicker than usual. The usual one then follows it down.
 const SHORTFALL_MAX_S: f64 = 0.1;
 /// The quickest handshake varies by chance. So many times its mean shortfall from the usual is no sign of a queue.
-const NOISE_SHORTFALLS: f64 = 6.0;
+const NOISE_SHORTFALLS: f64 = 7.0;
 /// A queue that still stood would let another handshake end within this time, and four times its own round trip.
 const SILENCE: Duration = Duration::from_secs(2);
+
+/// A queue is beyond doubt once it has delayed so many sites within this time. One stranger's addresses are fewer.
+const WITNESSES_MIN: usize = 16;
+const WITNESS_LIFE: Duration = Duration::from_secs(3);
+/// A handshake is delayed if it takes this much longer than usual.
+const DELAYED_S: f64 = 0.01;
 
 /// What the gate is doing.
 #[derive(Clone, Copy, PartialEq)]
@@ -63,6 +69,8 @@ pub struct LinkDelay {
     everyone: Recent,
     newcomers: Recent,
     known: VecDeque<Handshake>,
+    /// When each of the latest sites had a handshake delayed.
+    witnesses: BTreeMap<AddressPrefix, Instant>,
     usual_s: f64,
     /// A queue makes no handshake quicker than usual, so this measures chance alone.
     shortfall_s: f64,
@@ -92,18 +100,32 @@ impl Recent {
 
 impl LinkDelay {
     pub fn new(now: Instant) -> Self {
-        let (everyone, newcomers, known) = Default::default();
-        Self { everyone, newcomers, known, usual_s: 0.0, shortfall_s: 0.0, weight: 0.0, learned_at: now }
+        let (everyone, newcomers, known, witnesses) = Default::default();
+        Self { everyone, newcomers, known, witnesses, usual_s: 0.0, shortfall_s: 0.0, weight: 0.0, learned_at: now }
     }
 
     pub fn note_handshake(&mut self, from: AddressPrefix, round_trip: Duration, now: Instant) {
         let new = Handshake { from, round_trip, at: now };
         self.everyone.add(new, WINDOW);
+        if round_trip.as_secs_f64() > self.usual_s + DELAYED_S {
+            self.witnesses.retain(|_, at| now - *at < WITNESS_LIFE);
+            if self.witnesses.len() < 2 * WITNESSES_MIN {
+                self.witnesses.insert(from.site(), now);
+            }
+        }
         if !self.known.iter().any(|known| known.from == from && now - known.at < NEWCOMER_INTERVAL) {
             self.newcomers.add(new, NEWCOMERS_WINDOW);
             self.known.push_back(new);
             self.known.drain(..self.known.len().saturating_sub(HANDSHAKES_MAX));
         }
+    }
+
+    pub fn is_witnessed(&self, now: Instant) -> bool {
+        self.witnesses.values().filter(|&&at| now - at < WITNESS_LIFE).count() >= WITNESSES_MIN
+    }
+
+    pub fn usual_round_trip_s(&self) -> f64 {
+        self.usual_s
     }
 
     /// Returns the present delay, and learns what is usual from any new handshakes.

@@ -177,3 +177,41 @@ fn a_dozen_slow_addresses_that_dial_all_the_time_keep_no_visitors_out() {
     let outcome = simulation.run(15.0, 120);
     assert!(outcome.admitted_share > 0.9, "{outcome:?}");
 }
+
+#[test]
+fn a_surge_is_reported_within_seconds_and_no_longer_than_it_lasts() {
+    let mut simulation = Simulation::new(50..51);
+    simulation.run(0.8 * CAPACITY, 60);
+    assert_eq!(simulation.gate.excess.percent(), 0);
+    simulation.run(3.0 * CAPACITY, 2);
+    assert!((50..=95).contains(&simulation.gate.excess.percent()));
+    simulation.run(0.4 * CAPACITY, 8);
+    assert_eq!(simulation.gate.excess.percent(), 0);
+}
+
+#[test]
+fn a_server_that_is_behind_reports_that_only_beside_a_crowd_and_not_for_a_moment() {
+    let percent = |attempts_per_s, seconds| {
+        let mut simulation = Simulation::new(50..51);
+        simulation.run(attempts_per_s, 10);
+        *simulation.own_delay.lock() = Duration::from_secs(5);
+        simulation.run(attempts_per_s, seconds);
+        simulation.gate.excess.percent()
+    };
+    assert_eq!([percent(12.0, 30), percent(500.0, 2)], [0, 0]);
+    assert!(percent(500.0, 4) > 90);
+}
+
+/// They can shut the gate of a server that has no other visitors. That must not send anybody away from the whole network.
+#[test]
+fn a_dozen_addresses_that_turn_slow_are_reported_as_no_overload() {
+    let mut simulation = Simulation::new(20..21);
+    simulation.addresses = 12;
+    simulation.run(100.0, 10);
+    simulation.distances = 900..901;
+    for _ in 0..30 {
+        simulation.run(100.0, 1);
+        assert_eq!(simulation.gate.excess.percent(), 0);
+    }
+    assert!(simulation.gate.is_throttling());
+}
