@@ -15,7 +15,7 @@ export type ErrorKind =
   | "invalid"
   /** No acceptable reply came in time, or a part of the verifier could not be downloaded. Asking again may help. */
   | "timeout"
-  /** It is proven that the network is overloaded. */
+  /** It is proven that the network is overloaded. A query or a write can end so, and asking again later may help. */
   | "busy"
   /** Every server lied, refused for good, or speaks another version. */
   | "refused"

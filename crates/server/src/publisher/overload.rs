@@ -58,3 +58,22 @@ fn encode(mut notes: Vec<OverloadNote>, trust: &TrustAnchor, now: Timestamp) -> 
     let are_enough = notes.len() >= BacklogProof::notes_needed(trust.committee());
     notes.iter().filter(|_| are_enough).flat_map(wire::encode).collect()
 }
+
+#[test]
+fn only_notes_that_hold_are_passed_on_and_only_if_they_are_enough() {
+    let mut keys = Vec::from_iter((0..4).map(|seed| troth_model::SecretKey::from_seed([seed; 32])));
+    keys.sort_by_key(troth_model::SecretKey::public);
+    let mut network = troth_testkit::TestChain::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)").network;
+    network.founding.committee.0 = keys.iter().map(troth_model::SecretKey::public).collect();
+    network.id = network.founding.id();
+    let (trust, now) = (TrustAnchor::new(&network).unwrap(), Timestamp(100_000));
+    let note = |server: u16, age_ms| {
+        OverloadNote::sign(network.id, server, &keys[usize::from(server)], Timestamp(now.0 - age_ms), 50)
+    };
+    let passed_on = |notes: &[_]| Vec::from_iter(OverloadNote::decode_all(&encode(notes.into(), &trust, now)));
+    let newest = [note(0, 0), note(1, 0), note(3, 0)];
+    assert_eq!(passed_on(&[note(3, 0), note(1, 9000), note(1, 0), note(0, 0)]), newest);
+    for third in [note(1, 1), note(2, 16_000), OverloadNote { percent: 51, ..note(2, 0) }] {
+        assert_eq!(passed_on(&[note(0, 0), note(1, 0), third]), []);
+    }
+}

@@ -86,6 +86,25 @@ async fn a_shut_gate_pauses_the_port_in_each_period_but_never_for_this_machines_
     drop(crowd);
 }
 
+/// The kernel takes a call to an address of this machine's link as having come by that link. An offline machine has none to try.
+#[tokio::test]
+async fn a_shut_gate_refuses_a_caller_from_the_link_and_admits_it_in_the_next_opening() {
+    let routes = std::fs::read_to_string("/proc/net/fib_trie").unwrap();
+    let local_routes = routes.lines().zip(routes.lines().skip(1)).filter(|(_, kind)| kind.ends_with("/32 host LOCAL"));
+    let mut addresses = local_routes.filter_map(|(route, _)| route.rsplit(' ').next()?.parse::<IpAddr>().ok());
+    let Some(own) = addresses.find(|address| !address.is_loopback()) else { return };
+    let mut listener = Listener::bind((own, 0).into()).unwrap().with_gate(Gate::new(|| Duration::from_secs(60)));
+    let pending_connections = PendingConnections::new(ENOUGH);
+    (0..100_000).for_each(|_| listener.gate.note_connection(AddressPrefix::V4(1), None, Instant::now()));
+    for _ in 0..3 {
+        run_until_paused(&mut listener, &pending_connections, false).await;
+        assert_refused_at_once(&listener);
+        run_until_listening(&mut listener, &pending_connections).await;
+        let _visitor = TcpStream::connect(listener.address()).unwrap();
+        assert_eq!(listener.accept(&pending_connections, || false).await.1, own.into());
+    }
+}
+
 /// The client hears no answer to its first packet until the port has paused, as if it were far away.
 #[tokio::test]
 async fn a_handshake_that_is_under_way_outlasts_a_pause() {
