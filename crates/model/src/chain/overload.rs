@@ -1,12 +1,12 @@
 //! How validators say that the network cannot carry all its visitors, so that the rest need not dial every server to find out.
 
-use crate::{Committee, Domain, Hash, SecretKey, Signature, Timestamp, digest, wire};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{Committee, Domain, Hash, SecretKey, Signature, Timestamp, digest};
+use borsh::BorshSerialize;
 use std::time::Duration;
 
 /// A validator's word that, at that time, it had room for only a part of the new visitors.
 /// It never makes a client accept anything. Those of 2f + 1 validators can end a query before it has called a server.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct OverloadNote {
     pub server: u16,
     pub time: Timestamp,
@@ -34,10 +34,20 @@ impl OverloadNote {
 
     /// Reads notes that follow one another, as in [`crate::Checked::overload`].
     pub fn decode_all(bytes: &[u8]) -> impl Iterator<Item = Self> {
-        bytes.as_chunks::<{ Self::BYTES }>().0.iter().filter_map(|note| borsh::from_slice(note).ok())
+        bytes.as_chunks::<{ Self::BYTES }>().0.iter().map(Self::decode)
+    }
+
+    /// It is written out, since a derived decoder would add to a browser's first download.
+    fn decode(bytes: &[u8; Self::BYTES]) -> Self {
+        let [a, b, t0, t1, t2, t3, t4, t5, t6, t7, percent, signature @ ..] = *bytes;
+        let time = Timestamp(u64::from_le_bytes([t0, t1, t2, t3, t4, t5, t6, t7]));
+        Self { server: u16::from_le_bytes([a, b]), time, percent, signature: Signature(signature) }
     }
 }
 
 fn message(network: Hash, time: Timestamp, percent: u8) -> Hash {
-    digest(Domain::Overload, &wire::encode(&(network, time, percent)))
+    let mut bytes = [percent; 41];
+    bytes[..32].copy_from_slice(&network.0);
+    bytes[32..40].copy_from_slice(&time.0.to_le_bytes());
+    digest(Domain::Overload, &bytes)
 }

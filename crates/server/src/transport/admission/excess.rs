@@ -21,6 +21,8 @@ const RELEASE_S: f64 = 2.0;
 const WELCOME_MIN: f64 = 0.05;
 /// Visitors wait out a burst that is no longer than this, such as when other servers die. A full link cannot wait.
 const BURST_S: f64 = 2.0;
+/// The figure outlasts the evidence of a shortage by this long at most. A very full link lets no handshake end.
+const EVIDENCE_LIFE_S: f64 = 10.0;
 /// Fewer connections a second could fill no link, even if all their queries failed. A crowd is remembered for a while, since the gate cuts it.
 const CROWD_PER_S: f64 = 20.0;
 const CROWD_MEMORY_S: f64 = 30.0;
@@ -62,11 +64,11 @@ impl Excess {
         self.welcome = fitting.min(towards(self.welcome, fitting, RELEASE_S)).clamp(WELCOME_MIN, 1.0);
         self.short_s = match shortage {
             _ if self.welcome >= 1.0 => 0.0,
-            _ if self.crowd < CROWD_PER_S => self.short_s,
-            Shortage { is_link_full: true, .. } => BURST_S,
-            Shortage { is_own: true, .. } => self.short_s + elapsed_s,
-            _ => self.short_s,
-        };
+            Shortage { is_link_full: true, .. } if self.crowd >= CROWD_PER_S => f64::MAX,
+            Shortage { is_own: true, .. } if self.crowd >= CROWD_PER_S => self.short_s + elapsed_s,
+            _ => self.short_s - elapsed_s / EVIDENCE_LIFE_S,
+        }
+        .clamp(0.0, BURST_S + 1.0);
         let welcome = if self.short_s < BURST_S { 1.0 } else { self.welcome };
         self.percent.store((100.0 * (1.0 - welcome)) as u8, Relaxed);
     }

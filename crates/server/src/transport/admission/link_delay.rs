@@ -68,6 +68,8 @@ struct Recent(VecDeque<Handshake>);
 pub struct LinkDelay {
     everyone: Recent,
     newcomers: Recent,
+    /// The same with one entry for each site, so that a few prompt visitors outweigh all the addresses of one.
+    sites: Recent,
     known: VecDeque<Handshake>,
     /// When each of the latest sites had a handshake delayed.
     witnesses: BTreeMap<AddressPrefix, Instant>,
@@ -100,13 +102,24 @@ impl Recent {
 
 impl LinkDelay {
     pub fn new(now: Instant) -> Self {
-        let (everyone, newcomers, known, witnesses) = Default::default();
-        Self { everyone, newcomers, known, witnesses, usual_s: 0.0, shortfall_s: 0.0, weight: 0.0, learned_at: now }
+        let (everyone, newcomers, sites, known, witnesses) = Default::default();
+        Self {
+            everyone,
+            newcomers,
+            sites,
+            known,
+            witnesses,
+            usual_s: 0.0,
+            shortfall_s: 0.0,
+            weight: 0.0,
+            learned_at: now,
+        }
     }
 
     pub fn note_handshake(&mut self, from: AddressPrefix, round_trip: Duration, now: Instant) {
         let new = Handshake { from, round_trip, at: now };
         self.everyone.add(new, WINDOW);
+        self.sites.add(Handshake { from: from.site(), ..new }, WINDOW);
         if round_trip.as_secs_f64() > self.usual_s + DELAYED_S {
             self.witnesses.retain(|_, at| now - *at < WITNESS_LIFE);
             if self.witnesses.len() < 2 * WITNESSES_MIN {
@@ -120,8 +133,11 @@ impl LinkDelay {
         }
     }
 
+    /// Whether many sites have met a queue. It allows twice as much for chance as the estimate does, since more depends on it.
     pub fn is_witnessed(&self, now: Instant) -> bool {
         self.witnesses.values().filter(|&&at| now - at < WITNESS_LIFE).count() >= WITNESSES_MIN
+            && self.sites.ends().is_some()
+            && self.delay_s(self.sites.quickest().as_secs_f64()) > DELAYED_S + NOISE_SHORTFALLS * self.shortfall_s
     }
 
     pub fn usual_round_trip_s(&self) -> f64 {
@@ -145,7 +161,11 @@ impl LinkDelay {
         if self.weight < WEIGHT_MIN {
             return Duration::ZERO;
         }
-        Duration::from_secs_f64((quickest_s - self.usual_s - NOISE_SHORTFALLS * self.shortfall_s).max(0.0))
+        Duration::from_secs_f64(self.delay_s(quickest_s))
+    }
+
+    fn delay_s(&self, quickest_s: f64) -> f64 {
+        (quickest_s - self.usual_s - NOISE_SHORTFALLS * self.shortfall_s).max(0.0)
     }
 
     fn learn(&mut self, quickest_s: f64, restraint: Restraint, now: Instant) {

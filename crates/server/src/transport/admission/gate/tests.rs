@@ -215,3 +215,21 @@ fn a_dozen_addresses_that_turn_slow_are_reported_as_no_overload() {
     }
     assert!(simulation.gate.is_throttling());
 }
+
+#[test]
+fn far_visitors_do_not_testify_for_the_slow_addresses_of_one_site() {
+    let mut simulation = Simulation::new(20..150);
+    simulation.run(25.0, 60);
+    for step in 0..6000 {
+        simulation.now += 10 * MS;
+        let (gate, now) = (&mut simulation.gate, simulation.now);
+        gate.note_connection(AddressPrefix::V6(step), Some(900 * MS), now);
+        if step % 10 == 0 {
+            let round_trip = simulation.random.random_range(20..150) * MS;
+            gate.note_connection(AddressPrefix::V4(step as u32), Some(round_trip), now);
+        }
+        gate.step(Duration::default, now);
+        assert_eq!(gate.excess.percent(), 0, "at step {step}");
+    }
+    assert!(simulation.gate.has_lately_throttled(simulation.now));
+}
