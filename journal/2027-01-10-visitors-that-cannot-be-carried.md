@@ -10,28 +10,64 @@ summary: Visitors whom the network cannot carry stay away without dialling, on t
 
 ## Why every request cannot ask every server
 
-This is arithmetic on the model's counts. A visit of five queries that is served takes 27 packets. One that is refused throughout must dial twelve servers for each query, and takes 120 even if no kernel repeats anything.
+This is arithmetic on the model's counts, and no proof. A visit of five queries that is served takes 27 packets. One that is refused throughout must dial twelve servers for each query, and takes 120 even if no kernel repeats anything.
 Nine links carry 54 packets for each visit of the peak. So a gate that picked its losers perfectly would fill them once 29% of the visits are in excess.
 A real gate cannot tell a new visitor from an old one. To shed a tenth of the queries it must refuse about 93% of all dials, since a query has fourteen tries. Every visitor then dials thirteen times, which fills the links by itself.
 No pause between dials changes those counts, and headroom only moves the point. So we did not try further schedules.
 
 ## The design
 
-1. **A validator signs how many new visitors should stay away.** The figure follows the mean share of the time for which its gate has been open in the last seconds. It is 0 until the gate is shut for over half of the time, and never over 95%. It has no other memory, so it ends with the overload.
+1. **A validator signs how many new visitors should stay away.** The figure follows the share of the time for which its gate has lately been open. It is 0 down to a share of 80%, and never over 95%. It rises at once and falls within a few seconds.
 2. **A publisher collects the notes** twice a second, each on a connection of its own that stays open. Once 2f + 1 hold, its hint carries all that do. A page gets them with the app, and a native client by datagram.
-3. **A visitor draws a place among a hundred.** It stays away only if 2f + 1 validators of its committee have each signed, within 15 s of its time, a figure that covers that place. Its queries then end at once as `busy`, for 5 s or until a newer hint.
+3. **A visitor draws a place among a hundred.** It stays away only if 2f + 1 validators of its committee have each signed, within 15 s of its time, a figure that covers that place. It then dials nobody, and its queries end as `busy`, for 3 s or until a newer hint. Each such hint halves its place, so it stays away for the rest of its visit or of the overload.
+4. **A visitor in distress fetches the hint again.** Without that, those who came before the notes dial on for five timeouts. The app does it every 2 s, from its own host, and so the benchmark's browsers do too. That is a change to the model's crowd, and a page that does not do it is harder on the servers.
 
-A visitor with an open connection goes on, and so does a query that a cache answers. Writes, the reads of a write, later pages, subscriptions and state syncs never stay away.
+[The manual](../docs/overload.md#visitors-that-stay-away) says who is exempt. The gate changed too. It heeds the link from 12 ms on and steeply, since kernels repeat what has waited 200 ms, and the link then never drains. It heeds the processor from 60 ms on and gently, since waiting handshakes keep a short server busy.
 
-## What nobody can do with it
+## Who can misuse it
 
-| Who | Why not |
+| Who | What they achieve |
 |---|---|
-| f liars sign 100% | f + 1 honest validators must each be refusing over half of a crowd's dials. The figure that counts is at most that of the least loaded of those. |
-| f liars sign nothing, or notes that are about to lapse | n - f is at least 2f + 1, and the hint carries every note that holds. |
-| A publisher, a web host or a cache forges notes | The client checks each signature, and counts each validator once. |
-| They replay notes | That draws out a real overload by 15 s at most. |
-| They withhold notes | Clients dial, as they did before. |
+| f liars sign 95% | f + 1 honest validators must each be refusing a crowd. The figure that counts is at most that of the least loaded of those, although others may have room. |
+| f liars sign nothing, or notes that are about to lapse | Nothing. n - f is at least 2f + 1, and the hint carries every note that holds. |
+| A publisher, a web host or a cache forges notes | Nothing. The client checks each signature, and counts each validator once. |
+| They replay notes | A real overload lasts 18 s longer. A device whose clock is slow can be shown an overload of the time that its clock shows, since a new visitor has no time reading. |
+| They withhold notes, or a clock is wrong by 15 s | Clients dial, as they did before. |
+| One of those has 2f + 1 retired keys, or notes from a copy of the network | 95% of the clients with an old file stay away for 20 s, and then dial. Notes name the network and not its history. |
+| A stranger delays its handshakes | With 16 IPv4 addresses or sites, against 2f + 1 servers that have few other visitors, it has most visitors turned away. That is SK4, and is worse than before, when their other dials got through. |
 
-A new visitor has no time reading, so it judges freshness by its own clock. If that is wrong by over 15 s, honest notes do not count, and it dials.
-**The limit:** a faulty publisher can turn away a device whose clock is slow, by replaying a real overload of the very time that the clock shows. That costs time and never a wrong answer.
+An independent review found the last two rows. At first a dozen slow addresses had 75% turned away, and nothing bounded the absence of one client.
+
+## What was tried
+
+Each row is one run of `surge --surge 3` for 20 s, as a `daily` build on a crowded machine, and has the changes above it. The links carry about 4,700 answers a second. "After" is the share that was answered from 10 to 20 s afterwards, and "normal" is when every p99 was under 1 s again.
+
+| Change | Answers a second | After | Normal |
+|---|--:|--:|--:|
+| Before | 2,003 | 0% | never |
+| Notes from a share of 50%, averaged over 3 s | 2,872 | 1% | never |
+| From 95% over 0.7 s, and a steeper gate | 3,583 | 110% | never |
+| From 85%, and browsers fetch the hint again | 3,011 | 37% | never |
+| The figure falls slowly, and native clients ask for hints every second | 3,334 | 89% | never |
+| One datagram for a hint, the gate's new slopes, and the halving of places | 3,855 | 113% | 13 s |
+| The same with the square of the share | 3,644 | 108% | 13 s |
+| An absent visitor gets a newer hint before it dials again | 4,147 | 106% | 6 s |
+
+In `machines`, the gate's old slopes and no halving gave 1,169 answers a second, and the new ones 1,877. The machine's other work differed between those runs.
+
+RESULTS
+
+## Wrong guesses
+
+- We thought that the notes could wait until a gate was half shut. The links passed 200 ms four seconds after they filled, and the notes came too late.
+- A figure that followed the gate both ways oscillated, since it takes two seconds to reach visitors. The second wave filled the links.
+- More hints for native clients in distress filled the links of the publishers' servers with 3,000 datagrams a second. A query now fetches two at most.
+- An absence of 3 s leaked, since a visitor thinks for up to 4 s. A quarter of the absent dialled again, and paid a handshake for a part of a visit.
+
+## What it costs
+
+- Queries fail that patience might have served. The notes turned away 16,317 in the better run of `machines`. They can also come beside three faults that the others could nearly carry.
+- A request for a hint has 1,200 bytes and not 256, but goes to one publisher and not to three. A dead or older publisher delays a hint by 250 ms. A datagram has room for 15 notes, so from 25 validators on only the file can prove an overload.
+- Each publisher keeps one more connection to each server, and calls it twice a second.
+- The code for admission and retries grew by about 400 lines. Nothing could go, since the schedule must still serve clients that have no notes.
+- After a link has been seconds deep, the gate learns late that it has drained, since few visitors come to measure it. The notes then last up to 10 s too long.

@@ -380,7 +380,9 @@ impl<D: Platform> LightClientOn<D> {
         task.is_last_known = self.reads_last_known;
         task.is_optional &= self.write_began.is_none();
         if D::FETCHES_HINTS && task.is_optional {
-            Box::pin(self.ask_after_absence(budget)).await;
+            // A plain `await` would leave its code in a browser's download.
+            let mut asking = Box::pin(self.ask_after_absence(budget));
+            poll_fn(|context| if D::FETCHES_HINTS { asking.as_mut().poll(context) } else { Poll::Ready(()) }).await;
         }
         let mut heard_before = 0;
         let mut calls = Vec::new();
