@@ -37,7 +37,7 @@ pub struct Excess {
     mean_share: f64,
     /// The part of the new visitors that should come.
     welcome: f64,
-    /// For how long there has been a shortage beside a crowd, since that was last 1.
+    /// For how long there has been a shortage beside a crowd. It fades slowly, or each lull would be followed by a wave.
     short_s: f64,
     /// The connections of about the last second, and the most that those have lately been.
     admitted: f64,
@@ -62,10 +62,10 @@ impl Excess {
         self.mean_share = towards(self.mean_share, share, MEMORY_S);
         let fitting = (self.mean_share / SHARE_ENOUGH).powf(STEEPNESS);
         self.welcome = fitting.min(towards(self.welcome, fitting, RELEASE_S)).clamp(WELCOME_MIN, 1.0);
+        let counts = self.welcome < 1.0 && self.crowd >= CROWD_PER_S;
         self.short_s = match shortage {
-            _ if self.welcome >= 1.0 => 0.0,
-            Shortage { is_link_full: true, .. } if self.crowd >= CROWD_PER_S => f64::MAX,
-            Shortage { is_own: true, .. } if self.crowd >= CROWD_PER_S => self.short_s + elapsed_s,
+            Shortage { is_link_full: true, .. } if counts => f64::MAX,
+            Shortage { is_own: true, .. } if counts => self.short_s + elapsed_s,
             _ => self.short_s - elapsed_s / EVIDENCE_LIFE_S,
         }
         .clamp(0.0, BURST_S + 1.0);
