@@ -40,30 +40,30 @@ fn absentees(stage: &Stage, notes: &[OverloadNote]) -> usize {
 }
 
 #[test]
-fn as_many_visitors_stay_away_as_seven_validators_have_signed_for() {
+fn as_many_visitors_stay_away_as_a_quorum_has_signed_for() {
     let stage = Stage::new();
-    assert!((180..200).contains(&absentees(&stage, &notes(&stage, 5..12, u8::MAX, START))));
-    let beside_liars = [notes(&stage, 0..3, 100, START), notes(&stage, 3..9, 30, START)].concat();
+    assert!((180..200).contains(&absentees(&stage, &notes(&stage, 3..12, u8::MAX, START))));
+    let beside_liars = [notes(&stage, 0..3, 100, START), notes(&stage, 3..11, 30, START)].concat();
     assert!((40..80).contains(&absentees(&stage, &beside_liars)));
 }
 
 #[test]
 fn liars_and_a_publisher_can_keep_nobody_away() {
     let stage = Stage::new();
-    let sound = notes(&stage, 0..7, 100, START);
+    let sound = notes(&stage, 0..9, 100, START);
     let each = |change: &dyn Fn(OverloadNote) -> OverloadNote| sound.iter().cloned().map(change).collect();
     let life_ms = OverloadNote::LIFE.as_millis() as u64;
     let lies: [(_, Vec<_>); 9] = [
-        ("too few", sound[..6].into()),
-        ("repeated", [&sound[..6], &sound[5..6]].concat()),
+        ("too few", sound[..8].into()),
+        ("repeated", [&sound[..8], &sound[7..8]].concat()),
         ("repeated in turn", [&sound[..3], &sound[..3], &sound[..3]].concat()),
-        ("old", notes(&stage, 0..7, 100, Timestamp(START.0 - life_ms - 1))),
-        ("early", notes(&stage, 0..7, 100, Timestamp(START.0 + life_ms + 1))),
+        ("old", notes(&stage, 0..9, 100, Timestamp(START.0 - life_ms - 1))),
+        ("early", notes(&stage, 0..9, 100, Timestamp(START.0 + life_ms + 1))),
         ("misnamed", each(&|note| OverloadNote { signature: sound[0].signature, ..note })),
         ("redated", each(&|note| OverloadNote { time: Timestamp(START.0 + 1), ..note })),
         (
             "raised",
-            notes(&stage, 0..7, 1, START).into_iter().map(|note| OverloadNote { percent: 100, ..note }).collect(),
+            notes(&stage, 0..9, 1, START).into_iter().map(|note| OverloadNote { percent: 100, ..note }).collect(),
         ),
         (
             "of another network",
@@ -79,13 +79,13 @@ fn liars_and_a_publisher_can_keep_nobody_away() {
 fn notes_of_liars_that_do_not_hold_take_nothing_from_the_others() {
     let stage = Stage::new();
     let lapsed = notes(&stage, 0..3, 100, Timestamp(0));
-    assert!(absentees(&stage, &[lapsed, notes(&stage, 3..10, 100, START)].concat()) >= 180);
+    assert!(absentees(&stage, &[lapsed, notes(&stage, 3..12, 100, START)].concat()) >= 180);
 }
 
 #[test]
 fn an_absence_ends_with_the_next_hint_or_within_seconds() {
     let stage = Stage::new();
-    let (mut client, all) = (stage.client(SERVERS, 0), notes(&stage, 0..7, 100, START));
+    let (mut client, all) = (stage.client(SERVERS, 0), notes(&stage, 0..9, 100, START));
     tell(&mut client, &all, Duration::ZERO);
     assert_eq!([2 * SECOND, 3 * SECOND].map(|at| stays_away(&mut client, at)), [true, false]);
     tell(&mut client, &all, 3 * SECOND);
@@ -96,7 +96,7 @@ fn an_absence_ends_with_the_next_hint_or_within_seconds() {
 #[test]
 fn an_admitted_visitor_goes_on_and_so_does_all_that_is_no_visitors_query() {
     let stage = Stage::new();
-    let all = notes(&stage, 0..7, 100, START);
+    let all = notes(&stage, 0..9, 100, START);
     let (mut admitted, mut new) = (stage.awake_client(), stage.client(SERVERS, 0));
     tell(&mut admitted, &all, Duration::ZERO);
     assert!(!stays_away(&mut admitted, SECOND));
@@ -112,7 +112,7 @@ fn a_query_that_is_under_way_dials_no_more_but_waits_for_its_call() {
     let Step::Wait { call: Some(call), .. } = task.step(&mut client, now(Duration::ZERO), Event::Wake) else {
         panic!()
     };
-    tell(&mut client, &notes(&stage, 0..7, 100, START), Duration::ZERO);
+    tell(&mut client, &notes(&stage, 0..9, 100, START), Duration::ZERO);
     assert!(matches!(task.step(&mut client, now(2 * SECOND), Event::Wake), Step::Wait { call: None, .. }));
     let refused = returned(call.server, Err(Fault::NotConnected("refused".into())));
     assert!(matches!(task.step(&mut client, now(2 * SECOND), refused), Step::Done(Err(Error::Busy(_)))));
@@ -123,13 +123,13 @@ fn endless_notes_keep_a_client_away_for_20_seconds_at_a_time_and_never_from_a_se
     let stage = Stage::new();
     let mut client = stage.client(SERVERS, 0);
     let mut is_away_at = |second: u32| {
-        tell(&mut client, &notes(&stage, 0..7, 100, now(second * SECOND).wall), second * SECOND);
+        tell(&mut client, &notes(&stage, 0..9, 100, now(second * SECOND).wall), second * SECOND);
         stays_away(&mut client, second * SECOND)
     };
     assert_eq!([0, 19, 20, 39].map(&mut is_away_at), [true, true, false, false]);
 
     let mut client = stage.client(SERVERS, 0);
     client.prefer(3);
-    tell(&mut client, &notes(&stage, 0..7, 100, START), Duration::ZERO);
+    tell(&mut client, &notes(&stage, 0..9, 100, START), Duration::ZERO);
     assert!(!stays_away(&mut client, Duration::ZERO));
 }

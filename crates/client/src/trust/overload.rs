@@ -2,11 +2,11 @@
 //!
 //! A server's own refusal cannot end a query, or a liar could send the client away. But a query that all servers refuse takes five
 //! times the packets of one that is answered, so a crowd that found out for itself would fill the links for good. It therefore goes
-//! by the notes of more validators than liars can sway. Whoever passes those on needs no trust.
+//! by the notes of a quorum, which f liars can neither make nor deny. Whoever passes those on needs no trust.
 
 use crate::{Client, Now};
 use std::{mem::take, time::Duration};
-use troth_model::{BacklogProof, OverloadNote};
+use troth_model::OverloadNote;
 
 /// A visitor stays away for this long, unless a newer hint comes first.
 const ABSENCE: Duration = Duration::from_secs(3);
@@ -43,7 +43,7 @@ impl Client {
             last = last.max(Some(note.server));
             is_next && place < note.percent.min(PERCENT_MAX) && note.holds(trust.id(), trust.committee(), time)
         });
-        let is_out = against.nth(BacklogProof::notes_needed(trust.committee()) - 1).is_some();
+        let is_out = against.nth(trust.committee().quorum() - 1).is_some();
         if is_out {
             // So it does not come back whenever the figure wavers, and pay a handshake for the rest of its visit.
             (self.place.number, self.place.was_out) = (place / 2, true);

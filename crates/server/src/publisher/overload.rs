@@ -10,7 +10,7 @@ use std::{
 };
 use tokio::{task::JoinSet, time::sleep};
 use troth_client::{Call, Servers};
-use troth_model::{BacklogProof, OverloadNote, Timestamp, wire};
+use troth_model::{OverloadNote, Timestamp, wire};
 use troth_verify::TrustAnchor;
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -55,7 +55,7 @@ fn encode(mut notes: Vec<OverloadNote>, trust: &TrustAnchor, now: Timestamp) -> 
     notes.retain(|note| note.holds(trust.id(), trust.committee(), now));
     notes.sort_unstable_by_key(|note| (note.server, std::cmp::Reverse(note.time)));
     notes.dedup_by_key(|note| note.server);
-    let are_enough = notes.len() >= BacklogProof::notes_needed(trust.committee());
+    let are_enough = notes.len() >= trust.committee().quorum();
     notes.iter().filter(|_| are_enough).flat_map(wire::encode).collect()
 }
 

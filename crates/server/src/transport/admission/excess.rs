@@ -11,8 +11,11 @@ use std::sync::{
 
 /// The share is averaged over about this time.
 const MEMORY_S: f64 = 0.7;
-/// A gate that is open for more of the time refuses few, and those get in elsewhere.
-const SHARE_ENOUGH: f64 = 0.8;
+/// A gate that is open for more of the time refuses few, and those get in at another try.
+const SHARE_ENOUGH: f64 = 0.55;
+/// A link that has lately been full has less room for those tries.
+const SHARE_ENOUGH_ON_FULL_LINK: f64 = 0.8;
+const LINK_MEMORY_S: f64 = 5.0;
 /// Below that, the part that should come is this power of the share.
 const STEEPNESS: f64 = 1.5;
 /// The figure falls with this time constant.
@@ -39,6 +42,7 @@ pub struct Excess {
     welcome: f64,
     /// For how long there has been a shortage beside a crowd. It fades slowly, or each lull would be followed by a wave.
     short_s: f64,
+    since_link_was_full_s: f64,
     /// The connections of about the last second, and the most that those have lately been.
     admitted: f64,
     crowd: f64,
@@ -48,7 +52,15 @@ pub struct Excess {
 impl Excess {
     /// It will keep the figure in `percent`.
     pub fn new(percent: Arc<AtomicU8>) -> Self {
-        Self { mean_share: 1.0, welcome: 1.0, short_s: 0.0, admitted: 0.0, crowd: 0.0, percent }
+        Self {
+            mean_share: 1.0,
+            welcome: 1.0,
+            short_s: 0.0,
+            since_link_was_full_s: f64::INFINITY,
+            admitted: 0.0,
+            crowd: 0.0,
+            percent,
+        }
     }
 
     pub fn note_connection(&mut self) {
@@ -60,12 +72,16 @@ impl Excess {
         self.admitted = towards(self.admitted, 0.0, 1.0);
         self.crowd = self.admitted.max(towards(self.crowd, 0.0, CROWD_MEMORY_S));
         self.mean_share = towards(self.mean_share, share, MEMORY_S);
-        let fitting = (self.mean_share / SHARE_ENOUGH).powf(STEEPNESS);
+        self.since_link_was_full_s = if shortage.is_link_full { 0.0 } else { self.since_link_was_full_s + elapsed_s };
+        let enough = if self.since_link_was_full_s < LINK_MEMORY_S { SHARE_ENOUGH_ON_FULL_LINK } else { SHARE_ENOUGH };
+        let fitting = (self.mean_share / enough).powf(STEEPNESS);
         self.welcome = fitting.min(towards(self.welcome, fitting, RELEASE_S)).clamp(WELCOME_MIN, 1.0);
         let counts = self.welcome < 1.0 && self.crowd >= CROWD_PER_S;
         self.short_s = match shortage {
             Shortage { is_link_full: true, .. } if counts => f64::MAX,
             Shortage { is_own: true, .. } if counts => self.short_s + elapsed_s,
+            // Separate bursts must not add up.
+            _ if self.short_s < BURST_S => self.short_s - elapsed_s,
             _ => self.short_s - elapsed_s / EVIDENCE_LIFE_S,
         }
         .clamp(0.0, BURST_S + 1.0);

@@ -233,3 +233,15 @@ fn far_visitors_do_not_testify_for_the_slow_addresses_of_one_site() {
     }
     assert!(simulation.gate.has_lately_throttled(simulation.now));
 }
+
+#[test]
+fn separate_bursts_of_work_add_up_to_no_overload() {
+    let mut simulation = Simulation::new(50..51);
+    for _ in 0..40 {
+        for (delay, seconds) in [(Duration::from_secs(1), 1), (Duration::ZERO, 2)] {
+            *simulation.own_delay.lock() = delay;
+            simulation.run(500.0, seconds);
+            assert_eq!(simulation.gate.excess.percent(), 0);
+        }
+    }
+}
