@@ -1,6 +1,6 @@
 ---
 area: overload
-summary: Visitors whom the network cannot carry stay away without dialling, on the fresh notes of 2f + 1 validators
+summary: Visitors whom the network cannot carry stay away without dialling, on the fresh notes of a quorum
 ---
 # Visitors that cannot be carried
 
@@ -17,9 +17,9 @@ No pause between dials changes those counts, and headroom only moves the point. 
 
 ## The design
 
-1. **A validator signs how many new visitors should stay away.** The figure follows the share of the time for which its gate has lately been open. It is 0 down to a share of 80%, and never over 95%. It rises at once and falls within a few seconds.
-2. **A publisher collects the notes** twice a second, each on a connection of its own that stays open. Once 2f + 1 hold, its hint carries all that do. A page gets them with the app, and a native client by datagram.
-3. **A visitor draws a place among a hundred.** It stays away only if 2f + 1 validators of its committee have each signed, within 15 s of its time, a figure that covers that place. It then dials nobody, and its queries end as `busy`, for 3 s or until a newer hint. Each such hint halves its place, so it stays away for the rest of its visit or of the overload.
+1. **A validator signs how many new visitors should stay away.** The figure follows the share of the time for which its gate has lately been open. It is 0 down to a share of 55%, or 80% on a full link, and never over 95%. It rises at once and falls within a few seconds.
+2. **A publisher collects the notes** twice a second, each on a connection of its own that stays open. Once those of a quorum hold, its hint carries all that do. A page gets them with the app, and a native client by datagram.
+3. **A visitor draws a place among a hundred.** It stays away only if n - f validators of its committee have each signed, within 15 s of its time, a figure that covers that place. It then dials nobody, and its queries end as `busy`, for 3 s or until a newer hint. Each such hint halves its place, so it stays away for the rest of its visit or of the overload.
 4. **A visitor in distress fetches the hint again.** Without that, those who came before the notes dial on for five timeouts. The app does it every 2 s, from its own host, and so the benchmark's browsers do too. That is a change to the model's crowd, and a page that does not do it is harder on the servers.
 
 [The manual](../docs/overload.md#visitors-that-stay-away) says who is exempt. The gate changed too. It heeds the link from 12 ms on and steeply, since kernels repeat what has waited 200 ms, and the link then never drains. It heeds the processor from 60 ms on and gently, since waiting handshakes keep a short server busy.
@@ -28,15 +28,18 @@ No pause between dials changes those counts, and headroom only moves the point. 
 
 | Who | What they achieve |
 |---|---|
-| f liars sign 95% | f + 1 honest validators must each be refusing a crowd. The figure that counts is at most that of the least loaded of those, although others may have room. |
-| f liars sign nothing, or notes that are about to lapse | Nothing. n - f is at least 2f + 1, and the hint carries every note that holds. |
+| f liars sign 95% | n - 2f honest validators must each be refusing a crowd. The figure that counts is at most that of the least loaded of those, although others may have room. |
+| f liars sign nothing, or notes that are about to lapse | Nothing. The others are a quorum, and the hint carries every note that holds. But then the loss of one honest note ends the protection. |
 | A publisher, a web host or a cache forges notes | Nothing. The client checks each signature, and counts each validator once. |
 | They replay notes | A real overload lasts 18 s longer. A device whose clock is slow can be shown an overload of the time that its clock shows, since a new visitor has no time reading. |
 | They withhold notes, or a clock is wrong by 15 s | Clients dial, as they did before. |
-| One of those has 2f + 1 retired keys, or notes from a copy of the network | 95% of the clients with an old file stay away for 20 s, and then dial. Notes name the network and not its history. |
-| A stranger delays its handshakes | With 16 IPv4 addresses or sites, against 2f + 1 servers that have few other visitors, it has most visitors turned away. That is SK4, and is worse than before, when their other dials got through. |
+| One of those has a quorum of retired keys, or notes from a copy of the network | 95% of the clients with an old file stay away for 20 s, and then dial. Notes name the network and not its history. |
+| A stranger delays its handshakes | With 16 sites, each a /24 or a /48, against a quorum of servers that have few other visitors, it has most visitors turned away. That is SK4, and is worse than before, when their other dials got through. |
 
-An independent review found the last two rows. At first a dozen slow addresses had 75% turned away, and nothing bounded the absence of one client.
+Two independent reviews found the last two rows. At first nothing bounded the absence of one client, and a dozen slow addresses had 75% turned away. After that was narrowed, one /28 still had 94% turned away, and one home could teach a server a round trip by which ordinary visitors seemed delayed.
+The cure has a cost: a real crowd behind fewer than 16 sites gets no notes for a full link. The model's 24 addresses now lie in as many /24s.
+
+The first design needed 2f + 1 notes and a share under 80%. On twelve machines it did not collapse, but it turned a quarter away to the end. Four slow validators and three that lagged made seven notes, while the others' gates were 70 to 90% open. It now needs a quorum, and waits longer for a short processor.
 
 ## What was tried
 
@@ -67,7 +70,7 @@ RESULTS
 ## What it costs
 
 - Queries fail that patience might have served. The notes turned away 16,317 in the better run of `machines`. They can also come beside three faults that the others could nearly carry.
-- A request for a hint has 1,200 bytes and not 256, but goes to one publisher and not to three. A dead or older publisher delays a hint by 250 ms. A datagram has room for 15 notes, so from 25 validators on only the file can prove an overload.
+- A request for a hint has 1,200 bytes and not 256, but goes to one publisher and not to three. A dead or older publisher delays a hint by 250 ms. A datagram has room for 15 notes, so from 23 validators on only the file can prove an overload.
 - Each publisher keeps one more connection to each server, and calls it twice a second.
 - The code for admission and retries grew by about 400 lines. Nothing could go, since the schedule must still serve clients that have no notes.
 - After a link has been seconds deep, the gate learns late that it has drained, since few visitors come to measure it. The notes then last up to 10 s too long.

@@ -11,6 +11,6 @@ An independent test of the peak reproduced on one machine what five runs on twel
 
 **The tests.** `crates/troth/tests/collapse/model.py faults` and `laggard`, outside `./check`, and the tests of `gate.rs` and `pace.rs`.
 
-**A lasting or deep shortage** still collapsed after that (`model.py machines`, `faults --short 0.7` and `surge --surge 3`), since every refused visitor dialled every server for each of its queries. [The excess now stays away](../2027-01-10-visitors-that-cannot-be-carried.md) on the notes of 2f + 1 validators. The tests in `./check` are the client's `tests::overload` and the gate's tests of what it reports.
+**A lasting or deep shortage** still collapsed after that (`model.py machines`, `faults --short 0.7` and `surge --surge 3`), since every refused visitor dialled every server for each of its queries. [The excess now stays away](../2027-01-10-visitors-that-cannot-be-carried.md) on the notes of a quorum. The tests in `./check` are the client's `tests::overload` and the gate's tests of what it reports.
 
 **What is left.** A network without publishers has nobody to pass the notes on, and can still collapse. Beside the laggard many writes fail.

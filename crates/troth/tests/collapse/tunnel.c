@@ -1,6 +1,6 @@
 // tunnel SERVERS LOADS ADDRESSES_PER_LOAD QUEUE_S FIXED_WEIGHT PACKETS_PER_S...
 // One network namespace for each host, joined only to each other. Server i is 10.88.0.(1 + i), and load j is 10.88.0.(101 + j).
-// Servers see load j as 10.(101 + j).x.y. Sites are 80 ms apart and 50 ms from the load. All packets between a server and its
+// Servers see load j as 10.(101 + j).x.y, each address in a /24 of its own. Sites are 80 ms apart and 50 ms from the load. All packets between a server and its
 // visitors wait in one queue. Those between servers and those of the publishers' file do not shrink with the load. If FIXED_WEIGHT is 0
 // they pass the queue. Otherwise they wait in it too, and each counts as that part of a packet.
 #define _GNU_SOURCE
@@ -110,7 +110,7 @@ static void take(int from, unsigned char *ip, int length) {
   int passes = is_file && !fixed_weight;
   if (is_file) packet->weight = fixed_weight;
   if (is_out) readdress(ip, 16, (unsigned char[]){10, 88, 0, 101 + load});
-  else readdress(ip, 12, (unsigned char[]){10, 101 + load, alias >> 8, alias});
+  else readdress(ip, 12, (unsigned char[]){10, 101 + load, alias, 1 + (alias >> 8)});
   if (!is_file) count(ip, length, &flows[(load * servers + server) * 65536L + port], is_out);
   if (is_out && !passes && !queue(server, packet)) return free(packet);
   packet->must_queue = !is_out && !passes, packet->at += 0.025, push(packet);

@@ -10,9 +10,12 @@ pub enum AddressPrefix {
 }
 
 impl AddressPrefix {
-    /// A home or an office may have a whole /48.
+    /// A home or an office may have a whole /48, and a rented machine a good part of a /24.
     pub fn site(self) -> Self {
-        if let Self::V6(prefix) = self { Self::V6(prefix & !0xffff) } else { self }
+        match self {
+            Self::V4(address) => Self::V4(address & !0xff),
+            Self::V6(prefix) => Self::V6(prefix & !0xffff),
+        }
     }
 }
 

@@ -30,7 +30,7 @@ const EVIDENCE_LIFE_S: f64 = 10.0;
 const CROWD_PER_S: f64 = 20.0;
 const CROWD_MEMORY_S: f64 = 30.0;
 
-/// What shuts the gate just now, as far as no stranger can feign it.
+/// What shuts the gate just now, as far as that is hard to feign.
 pub struct Shortage {
     pub is_own: bool,
     pub is_link_full: bool,

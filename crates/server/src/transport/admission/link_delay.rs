@@ -40,7 +40,7 @@ const NOISE_SHORTFALLS: f64 = 7.0;
 /// A queue that still stood would let another handshake end within this time, and four times its own round trip.
 const SILENCE: Duration = Duration::from_secs(2);
 
-/// A queue is beyond doubt once it has delayed so many sites within this time. One stranger's addresses are fewer.
+/// A queue is beyond doubt once it has delayed so many sites within this time. A stranger must hold as many to feign it.
 const WITNESSES_MIN: usize = 16;
 const WITNESS_LIFE: Duration = Duration::from_secs(3);
 /// A handshake is delayed if it takes this much longer than usual.
@@ -65,6 +65,16 @@ struct Handshake {
 #[derive(Default)]
 struct Recent(VecDeque<Handshake>);
 
+/// What the quickest of the recent handshakes usually takes.
+#[derive(Default)]
+struct Usual {
+    round_trip_s: f64,
+    /// A queue makes no handshake quicker than usual, so this measures chance alone.
+    shortfall_s: f64,
+    /// How many estimates those two stand for.
+    weight: f64,
+}
+
 pub struct LinkDelay {
     everyone: Recent,
     newcomers: Recent,
@@ -73,11 +83,9 @@ pub struct LinkDelay {
     known: VecDeque<Handshake>,
     /// When each of the latest sites had a handshake delayed.
     witnesses: BTreeMap<AddressPrefix, Instant>,
-    usual_s: f64,
-    /// A queue makes no handshake quicker than usual, so this measures chance alone.
-    shortfall_s: f64,
-    /// How many estimates those two stand for.
-    weight: f64,
+    usual: Usual,
+    /// The addresses of one site can teach the other, but not this.
+    usual_of_sites: Usual,
     learned_at: Instant,
 }
 
@@ -100,27 +108,35 @@ impl Recent {
     }
 }
 
+impl Usual {
+    fn learn(&mut self, quickest_s: f64, elapsed_s: f64) {
+        let excess_s = quickest_s - self.round_trip_s;
+        self.weight = self.weight * (-elapsed_s / MEMORY_S).exp() + 1.0;
+        self.round_trip_s += excess_s / self.weight;
+        self.shortfall_s += ((-excess_s).max(0.0) - self.shortfall_s) / self.weight;
+    }
+
+    /// The part of `quickest_s` that so many `shortfalls` do not explain. It is 0 until enough has been learned.
+    fn delay_s(&self, quickest_s: f64, shortfalls: f64) -> f64 {
+        if self.weight < WEIGHT_MIN {
+            0.0
+        } else {
+            (quickest_s - self.round_trip_s - shortfalls * self.shortfall_s).max(0.0)
+        }
+    }
+}
+
 impl LinkDelay {
     pub fn new(now: Instant) -> Self {
-        let (everyone, newcomers, sites, known, witnesses) = Default::default();
-        Self {
-            everyone,
-            newcomers,
-            sites,
-            known,
-            witnesses,
-            usual_s: 0.0,
-            shortfall_s: 0.0,
-            weight: 0.0,
-            learned_at: now,
-        }
+        let (everyone, newcomers, sites, known, witnesses, usual, usual_of_sites) = Default::default();
+        Self { everyone, newcomers, sites, known, witnesses, usual, usual_of_sites, learned_at: now }
     }
 
     pub fn note_handshake(&mut self, from: AddressPrefix, round_trip: Duration, now: Instant) {
         let new = Handshake { from, round_trip, at: now };
         self.everyone.add(new, WINDOW);
         self.sites.add(Handshake { from: from.site(), ..new }, WINDOW);
-        if round_trip.as_secs_f64() > self.usual_s + DELAYED_S {
+        if round_trip.as_secs_f64() > self.usual.round_trip_s + DELAYED_S {
             self.witnesses.retain(|_, at| now - *at < WITNESS_LIFE);
             if self.witnesses.len() < 2 * WITNESSES_MIN {
                 self.witnesses.insert(from.site(), now);
@@ -137,11 +153,11 @@ impl LinkDelay {
     pub fn is_witnessed(&self, now: Instant) -> bool {
         self.witnesses.values().filter(|&&at| now - at < WITNESS_LIFE).count() >= WITNESSES_MIN
             && self.sites.ends().is_some()
-            && self.delay_s(self.sites.quickest().as_secs_f64()) > DELAYED_S + NOISE_SHORTFALLS * self.shortfall_s
+            && self.usual_of_sites.delay_s(self.sites.quickest().as_secs_f64(), 2.0 * NOISE_SHORTFALLS) > DELAYED_S
     }
 
     pub fn usual_round_trip_s(&self) -> f64 {
-        self.usual_s
+        self.usual.round_trip_s
     }
 
     /// Returns the present delay, and learns what is usual from any new handshakes.
@@ -158,30 +174,24 @@ impl LinkDelay {
         if newest.at > self.learned_at && is_crowd {
             self.learn(quickest_s, restraint, now);
         }
-        if self.weight < WEIGHT_MIN {
-            return Duration::ZERO;
-        }
-        Duration::from_secs_f64(self.delay_s(quickest_s))
-    }
-
-    fn delay_s(&self, quickest_s: f64) -> f64 {
-        (quickest_s - self.usual_s - NOISE_SHORTFALLS * self.shortfall_s).max(0.0)
+        Duration::from_secs_f64(self.usual.delay_s(quickest_s, NOISE_SHORTFALLS))
     }
 
     fn learn(&mut self, quickest_s: f64, restraint: Restraint, now: Instant) {
         let elapsed_s = (now - std::mem::replace(&mut self.learned_at, now)).as_secs_f64();
-        self.usual_s = self.usual_s.min(quickest_s + SHORTFALL_MAX_S);
-        let excess_s = quickest_s - self.usual_s;
+        self.usual.round_trip_s = self.usual.round_trip_s.min(quickest_s + SHORTFALL_MAX_S);
+        let excess_s = quickest_s - self.usual.round_trip_s;
         match restraint {
             Restraint::Some if excess_s > 0.0 => {}
             Restraint::Utmost if excess_s > 0.0 => {
-                let room_s = (DRIFT_END_S - self.usual_s).max(0.0);
-                self.usual_s += excess_s.min(DRIFT_PER_S * elapsed_s.min(1.0)).min(room_s);
+                let room_s = (DRIFT_END_S - self.usual.round_trip_s).max(0.0);
+                self.usual.round_trip_s += excess_s.min(DRIFT_PER_S * elapsed_s.min(1.0)).min(room_s);
             }
             _ => {
-                self.weight = self.weight * (-elapsed_s / MEMORY_S).exp() + 1.0;
-                self.usual_s += excess_s / self.weight;
-                self.shortfall_s += ((-excess_s).max(0.0) - self.shortfall_s) / self.weight;
+                self.usual.learn(quickest_s, elapsed_s);
+                if self.sites.ends().is_some() {
+                    self.usual_of_sites.learn(self.sites.quickest().as_secs_f64(), elapsed_s);
+                }
             }
         }
     }

@@ -216,6 +216,45 @@ fn a_dozen_addresses_that_turn_slow_are_reported_as_no_overload() {
     assert!(simulation.gate.is_throttling());
 }
 
+/// A stranger dials 25 times a second, promptly for `prompt_s` and then late for a minute. Returns the greatest figure meanwhile.
+fn percent_beside_stranger(address: fn(u32) -> AddressPrefix, prompt_s: u32, visitors_per_s: f64, seed: u64) -> u8 {
+    let (Simulation { mut gate, mut now, .. }, mut random) = (Simulation::new(0..1), StdRng::seed_from_u64(seed));
+    let (mut most, mut owed) = (0, 0.0);
+    for step in 0..100 * (prompt_s + 60) {
+        now += 10 * MS;
+        owed += 0.25;
+        while owed >= 1.0 && !gate.is_shut(now) {
+            owed -= 1.0;
+            gate.note_connection(
+                address(random.random()),
+                Some(if step < 100 * prompt_s { 20 } else { 1300 } * MS),
+                now,
+            );
+        }
+        if !gate.is_shut(now) && random.random_bool(visitors_per_s / 100.0) {
+            gate.note_connection(AddressPrefix::V4(random.random()), Some(random.random_range(20..150) * MS), now);
+        }
+        gate.step(Duration::default, now);
+        most = most.max(gate.excess.percent());
+    }
+    assert!(gate.throttled_at.is_some(), "the stranger has shut the gate");
+    most
+}
+
+#[test]
+fn the_addresses_of_one_ipv4_site_have_nobody_turned_away() {
+    for (seed, visitors_per_s) in [(1, 1.0), (2, 3.0), (3, 10.0)] {
+        assert_eq!(percent_beside_stranger(|n| AddressPrefix::V4(n % 64), 10, visitors_per_s, seed), 0);
+    }
+}
+
+#[test]
+fn one_site_cannot_teach_a_round_trip_by_which_ordinary_visitors_testify_for_it() {
+    for seed in 0..3 {
+        assert_eq!(percent_beside_stranger(|n| AddressPrefix::V6((n % 256).into()), 300, 10.0, seed), 0);
+    }
+}
+
 #[test]
 fn far_visitors_do_not_testify_for_the_slow_addresses_of_one_site() {
     let mut simulation = Simulation::new(20..150);
@@ -226,7 +265,7 @@ fn far_visitors_do_not_testify_for_the_slow_addresses_of_one_site() {
         gate.note_connection(AddressPrefix::V6(step), Some(900 * MS), now);
         if step % 10 == 0 {
             let round_trip = simulation.random.random_range(20..150) * MS;
-            gate.note_connection(AddressPrefix::V4(step as u32), Some(round_trip), now);
+            gate.note_connection(AddressPrefix::V4((step as u32) << 8), Some(round_trip), now);
         }
         gate.step(Duration::default, now);
         assert_eq!(gate.excess.percent(), 0, "at step {step}");
