@@ -58,7 +58,20 @@ Each row is one run of `surge --surge 3` for 20 s, as a `daily` build on a crowd
 
 In `machines`, the gate's old slopes and no halving gave 1,169 answers a second, and the new ones 1,877. The machine's other work differed between those runs.
 
-RESULTS
+## The results
+
+These runs are of the version that needed a quorum's notes for every cause, as a `daily` build on a quiet machine of 32 cores, two at a time. Its host withheld about two cores during the runs marked *. No compared answer was wrong.
+
+| Scenario | Answers a second in the trigger | After | Normal |
+|---|--:|--:|--:|
+| `machines` | 1,721*; 1,948 | 102; 102% | 0 s; 0 s |
+| `faults --short 0.7` | 1,156*; 1,510; 1,540 | 108; 105; 105% | 6 s; 5 s; 5 s |
+| `surge --surge 3` | 2,387*; 3,980*; 3,523 | **58**; 112; **28%** | never; 11 s; never |
+
+**The last surge collapsed.** The versions that needed 2f + 1 notes had passed seven surges of eight, of which four were normal within 10 s, and none ended in timeouts. The one that failed, and one that passed slowly, met stalls of the crowded machine.
+We guess that a jam on some links leaves fewer than nine notes. So a note now says whether a full link is its cause, and 2f + 1 of those suffice again. **That combination has not been run in the model.**
+
+With 2f + 1 notes for every cause, `machines` gave 1,162 and 1,229 answers a second. The first of those ended at 36%: the host withheld two cores, a needed validator lagged, and writers' calls rose to 1,500 a second and took the processors (KN33). The links had room.
 
 ## Wrong guesses
 
