@@ -18,8 +18,8 @@ No pause between dials changes those counts, and headroom only moves the point. 
 ## The design
 
 1. **A validator signs how many new visitors should stay away.** The figure follows the share of the time for which its gate has lately been open. It is 0 down to a share of 55%, or 80% on a full link, and never over 95%. It rises at once and falls within a few seconds.
-2. **A publisher collects the notes** twice a second, each on a connection of its own that stays open. Once those of a quorum hold, its hint carries all that do. A page gets them with the app, and a native client by datagram.
-3. **A visitor draws a place among a hundred.** It stays away only if n - f validators of its committee have each signed, within 15 s of its time, a figure that covers that place. It then dials nobody, and its queries end as `busy`, for 3 s or until a newer hint. Each such hint halves its place, so it stays away for the rest of its visit or of the overload.
+2. **A publisher collects the notes** twice a second, each on a connection of its own that stays open. Once 2f + 1 hold, its hint carries all that do. A page gets them with the app, and a native client by datagram.
+3. **A visitor draws a place among a hundred.** It stays away only if n - f validators of its committee, or 2f + 1 with full links, have each signed, within 15 s of its time, a figure that covers that place. It then dials nobody, and its queries end as `busy`, for 3 s or until a newer hint. Each such hint halves its place, so it stays away for the rest of its visit or of the overload.
 4. **A visitor in distress fetches the hint again.** Without that, those who came before the notes dial on for five timeouts. The app does it every 2 s, from its own host, and so the benchmark's browsers do too. That is a change to the model's crowd, and a page that does not do it is harder on the servers.
 
 [The manual](../docs/overload.md#visitors-that-stay-away) says who is exempt. The gate changed too. It heeds the link from 12 ms on and steeply, since kernels repeat what has waited 200 ms, and the link then never drains. It heeds the processor from 60 ms on and gently, since waiting handshakes keep a short server busy.
@@ -28,13 +28,13 @@ No pause between dials changes those counts, and headroom only moves the point. 
 
 | Who | What they achieve |
 |---|---|
-| f liars sign 95% | n - 2f honest validators must each be refusing a crowd. The figure that counts is at most that of the least loaded of those, although others may have room. |
+| f liars sign 95% | At least f + 1 honest validators must each be refusing a crowd. The figure that counts is at most that of the least loaded of those, although others may have room. |
 | f liars sign nothing, or notes that are about to lapse | Nothing. The others are a quorum, and the hint carries every note that holds. But then the loss of one honest note ends the protection. |
 | A publisher, a web host or a cache forges notes | Nothing. The client checks each signature, and counts each validator once. |
 | They replay notes | A real overload lasts 18 s longer. A device whose clock is slow can be shown an overload of the time that its clock shows, since a new visitor has no time reading. |
 | They withhold notes, or a clock is wrong by 15 s | Clients dial, as they did before. |
-| One of those has a quorum of retired keys, or notes from a copy of the network | 95% of the clients with an old file stay away for 20 s, and then dial. Notes name the network and not its history. |
-| A stranger delays its handshakes | With 16 sites, each a /24 or a /48, against a quorum of servers that have few other visitors, it has most visitors turned away. That is SK4, and is worse than before, when their other dials got through. |
+| One of those has 2f + 1 retired keys, or notes from a copy of the network | 95% of the clients with an old file stay away for 20 s, and then dial. Notes name the network and not its history. |
+| A stranger delays its handshakes | With 16 sites, each a /24 or a /48, against 2f + 1 servers that have few other visitors, it has most visitors turned away. That is SK4, and is worse than before, when their other dials got through. |
 
 Two independent reviews found the last two rows. At first nothing bounded the absence of one client, and a dozen slow addresses had 75% turned away. After that was narrowed, one /28 still had 94% turned away, and one home could teach a server a round trip by which ordinary visitors seemed delayed.
 The cure has a cost: a real crowd behind fewer than 16 sites gets no notes for a full link. The model's 24 addresses now lie in as many /24s.
@@ -68,7 +68,7 @@ These runs are of the version that needed a quorum's notes for every cause, as a
 | `faults --short 0.7` | 1,156*; 1,510; 1,540 | 108; 105; 105% | 6 s; 5 s; 5 s |
 | `surge --surge 3` | 2,387*; 3,980*; 3,523 | **58**; 112; **28%** | never; 11 s; never |
 
-**The last surge collapsed.** The versions that needed 2f + 1 notes had passed seven surges of eight, of which four were normal within 10 s, and none ended in timeouts. The one that failed, and one that passed slowly, met stalls of the crowded machine.
+**The last surge collapsed.** The versions that needed 2f + 1 notes had passed eight surges of nine, of which four were normal within 10 s, and none ended in timeouts. The one that failed met a stall of the crowded machine.
 We guess that a jam on some links leaves fewer than nine notes. So a note now says whether a full link is its cause, and 2f + 1 of those suffice again. **That combination has not been run in the model.**
 
 With 2f + 1 notes for every cause, `machines` gave 1,162 and 1,229 answers a second. The first of those ended at 36%: the host withheld two cores, a needed validator lagged, and writers' calls rose to 1,500 a second and took the processors (KN33). The links had room.

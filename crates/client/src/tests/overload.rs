@@ -133,3 +133,11 @@ fn endless_notes_keep_a_client_away_for_20_seconds_at_a_time_and_never_from_a_se
     tell(&mut client, &notes(&stage, 0..9, 100, START), Duration::ZERO);
     assert!(!stays_away(&mut client, Duration::ZERO));
 }
+
+#[test]
+fn seven_notes_suffice_only_if_all_are_of_full_links() {
+    let stage = Stage::new();
+    let of_links = |servers| notes(&stage, servers, 95 | OverloadNote::FULL_LINK, START);
+    assert!(absentees(&stage, &of_links(0..7)) >= 180);
+    assert_eq!(absentees(&stage, &[of_links(0..6), notes(&stage, 6..8, 95, START)].concat()), 0);
+}

@@ -2,7 +2,7 @@
 //!
 //! A server's own refusal cannot end a query, or a liar could send the client away. But a query that all servers refuse takes five
 //! times the packets of one that is answered, so a crowd that found out for itself would fill the links for good. It therefore goes
-//! by the notes of a quorum, which f liars can neither make nor deny. Whoever passes those on needs no trust.
+//! by the notes of a quorum, or of 2f + 1 whose links are full. Whoever passes those on needs no trust.
 
 use crate::{Client, Now};
 use std::{mem::take, time::Duration};
@@ -37,13 +37,16 @@ impl Client {
         let (trust, place) = (self.signature_cache.trust(), self.place.number);
         // A visitor has no time reading before its first answer. One whose clock is wrong finds no note fresh, and dials.
         let time = self.time(now).unwrap_or(now.wall);
-        let mut last = None;
-        let mut against = OverloadNote::decode_all(notes).filter(|note| {
-            let is_next = last < Some(note.server);
+        let (mut last, mut against, mut of_full_links) = (None, 0, 0);
+        for note in OverloadNote::decode_all(notes) {
+            let covers = place < (note.percent & !OverloadNote::FULL_LINK).min(PERCENT_MAX);
+            if last < Some(note.server) && covers && note.holds(trust.id(), trust.committee(), time) {
+                against += 1;
+                of_full_links += usize::from(note.percent >= OverloadNote::FULL_LINK);
+            }
             last = last.max(Some(note.server));
-            is_next && place < note.percent.min(PERCENT_MAX) && note.holds(trust.id(), trust.committee(), time)
-        });
-        let is_out = against.nth(trust.committee().quorum() - 1).is_some();
+        }
+        let is_out = against >= trust.committee().quorum() || of_full_links > 2 * trust.committee().faults();
         if is_out {
             // So it does not come back whenever the figure wavers, and pay a handshake for the rest of its visit.
             (self.place.number, self.place.was_out) = (place / 2, true);

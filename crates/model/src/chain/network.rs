@@ -166,7 +166,7 @@ pub struct Checked {
     /// How long most servers have lately taken over an answer at worst, if that is longer than usual. It is a hint too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slow_ms: Option<u16>,
-    /// The [`crate::OverloadNote`]s of at least a quorum, in ascending order, or none. A client checks them itself.
+    /// The [`crate::OverloadNote`]s of at least 2f + 1 validators, in ascending order, or none. A client checks them itself.
     #[serde(default, skip_serializing_if = "Vec::is_empty", with = "hex")]
     pub overload: Vec<u8>,
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 pub struct OverloadNote {
     pub server: u16,
     pub time: Timestamp,
-    /// How many of a hundred new visitors should stay away.
+    /// How many of a hundred new visitors should stay away, plus [`Self::FULL_LINK`] if that is the cause.
     pub percent: u8,
     pub signature: Signature,
 }
@@ -18,6 +18,8 @@ pub struct OverloadNote {
 impl OverloadNote {
     pub const PATH: &str = "/v1/overload";
     pub const BYTES: usize = 75;
+    /// A few full links can stop the chain within seconds, so 2f + 1 notes with this bit count as much as a quorum's.
+    pub const FULL_LINK: u8 = 0x80;
     /// It must outlast the way through a full link, a publisher and a web host. A replay can draw out an overload by this much.
     pub const LIFE: Duration = Duration::from_secs(15);
 

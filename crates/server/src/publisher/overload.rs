@@ -55,7 +55,7 @@ fn encode(mut notes: Vec<OverloadNote>, trust: &TrustAnchor, now: Timestamp) -> 
     notes.retain(|note| note.holds(trust.id(), trust.committee(), now));
     notes.sort_unstable_by_key(|note| (note.server, std::cmp::Reverse(note.time)));
     notes.dedup_by_key(|note| note.server);
-    let are_enough = notes.len() >= trust.committee().quorum();
+    let are_enough = notes.len() > 2 * trust.committee().faults();
     notes.iter().filter(|_| are_enough).flat_map(wire::encode).collect()
 }
 

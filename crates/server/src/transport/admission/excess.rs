@@ -1,4 +1,4 @@
-//! Turns the [gate](super::gate)'s share into the figure of an [`OverloadNote`](troth_model::OverloadNote): how many of a hundred
+//! Turns the [gate](super::gate)'s share into the figure of an [`OverloadNote`]: how many of a hundred
 //! new visitors should stay away, so that the rest find the gate mostly open.
 //!
 //! The figure takes about two seconds to reach visitors. So it rises at once and falls slowly, or the crowd would come back in waves.
@@ -8,6 +8,7 @@ use std::sync::{
     Arc,
     atomic::{AtomicU8, Ordering::Relaxed},
 };
+use troth_model::OverloadNote;
 
 /// The share is averaged over about this time.
 const MEMORY_S: f64 = 0.7;
@@ -86,10 +87,12 @@ impl Excess {
         }
         .clamp(0.0, BURST_S + 1.0);
         let welcome = if self.short_s < BURST_S { 1.0 } else { self.welcome };
-        self.percent.store((100.0 * (1.0 - welcome)) as u8, Relaxed);
+        let percent = (100.0 * (1.0 - welcome)) as u8;
+        let is_for_link = percent > 0 && self.since_link_was_full_s < EVIDENCE_LIFE_S;
+        self.percent.store(if is_for_link { percent | OverloadNote::FULL_LINK } else { percent }, Relaxed);
     }
 
     pub fn percent(&self) -> u8 {
-        self.percent.load(Relaxed)
+        self.percent.load(Relaxed) & !OverloadNote::FULL_LINK
     }
 }
