@@ -9,6 +9,16 @@ pub enum AddressPrefix {
     V6(u64),
 }
 
+impl AddressPrefix {
+    /// A home or an office may have a whole /48, and a rented machine a good part of a /24.
+    pub fn site(self) -> Self {
+        match self {
+            Self::V4(address) => Self::V4(address & !0xff),
+            Self::V6(prefix) => Self::V6(prefix & !0xffff),
+        }
+    }
+}
+
 impl From<IpAddr> for AddressPrefix {
     fn from(address: IpAddr) -> Self {
         match address.to_canonical() {

@@ -177,3 +177,110 @@ fn a_dozen_slow_addresses_that_dial_all_the_time_keep_no_visitors_out() {
     let outcome = simulation.run(15.0, 120);
     assert!(outcome.admitted_share > 0.9, "{outcome:?}");
 }
+
+#[test]
+fn a_surge_is_reported_within_seconds_and_no_longer_than_it_lasts() {
+    let mut simulation = Simulation::new(50..51);
+    simulation.run(0.8 * CAPACITY, 60);
+    assert_eq!(simulation.gate.excess.percent(), 0);
+    simulation.run(3.0 * CAPACITY, 2);
+    assert!((50..=95).contains(&simulation.gate.excess.percent()));
+    simulation.run(0.4 * CAPACITY, 8);
+    assert_eq!(simulation.gate.excess.percent(), 0);
+}
+
+#[test]
+fn a_server_that_is_behind_reports_that_only_beside_a_crowd_and_not_for_a_moment() {
+    let percent = |attempts_per_s, seconds| {
+        let mut simulation = Simulation::new(50..51);
+        simulation.run(attempts_per_s, 10);
+        *simulation.own_delay.lock() = Duration::from_secs(5);
+        simulation.run(attempts_per_s, seconds);
+        simulation.gate.excess.percent()
+    };
+    assert_eq!([percent(12.0, 30), percent(500.0, 2)], [0, 0]);
+    assert!(percent(500.0, 4) > 90);
+}
+
+/// They can shut the gate of a server that has no other visitors. That must not send anybody away from the whole network.
+#[test]
+fn a_dozen_addresses_that_turn_slow_are_reported_as_no_overload() {
+    let mut simulation = Simulation::new(20..21);
+    simulation.addresses = 12;
+    simulation.run(100.0, 10);
+    simulation.distances = 900..901;
+    for _ in 0..30 {
+        simulation.run(100.0, 1);
+        assert_eq!(simulation.gate.excess.percent(), 0);
+    }
+    assert!(simulation.gate.is_throttling());
+}
+
+/// A stranger dials 25 times a second, promptly for `prompt_s` and then late for a minute. Returns the greatest figure meanwhile.
+fn percent_beside_stranger(address: fn(u32) -> AddressPrefix, prompt_s: u32, visitors_per_s: f64, seed: u64) -> u8 {
+    let (Simulation { mut gate, mut now, .. }, mut random) = (Simulation::new(0..1), StdRng::seed_from_u64(seed));
+    let (mut most, mut owed) = (0, 0.0);
+    for step in 0..100 * (prompt_s + 60) {
+        now += 10 * MS;
+        owed += 0.25;
+        while owed >= 1.0 && !gate.is_shut(now) {
+            owed -= 1.0;
+            gate.note_connection(
+                address(random.random()),
+                Some(if step < 100 * prompt_s { 20 } else { 1300 } * MS),
+                now,
+            );
+        }
+        if !gate.is_shut(now) && random.random_bool(visitors_per_s / 100.0) {
+            gate.note_connection(AddressPrefix::V4(random.random()), Some(random.random_range(20..150) * MS), now);
+        }
+        gate.step(Duration::default, now);
+        most = most.max(gate.excess.percent());
+    }
+    assert!(gate.throttled_at.is_some(), "the stranger has shut the gate");
+    most
+}
+
+#[test]
+fn the_addresses_of_one_ipv4_site_have_nobody_turned_away() {
+    for (seed, visitors_per_s) in [(1, 1.0), (2, 3.0), (3, 10.0)] {
+        assert_eq!(percent_beside_stranger(|n| AddressPrefix::V4(n % 64), 10, visitors_per_s, seed), 0);
+    }
+}
+
+#[test]
+fn one_site_cannot_teach_a_round_trip_by_which_ordinary_visitors_testify_for_it() {
+    for seed in 0..3 {
+        assert_eq!(percent_beside_stranger(|n| AddressPrefix::V6((n % 256).into()), 300, 10.0, seed), 0);
+    }
+}
+
+#[test]
+fn far_visitors_do_not_testify_for_the_slow_addresses_of_one_site() {
+    let mut simulation = Simulation::new(20..150);
+    simulation.run(25.0, 60);
+    for step in 0..6000 {
+        simulation.now += 10 * MS;
+        let (gate, now) = (&mut simulation.gate, simulation.now);
+        gate.note_connection(AddressPrefix::V6(step), Some(900 * MS), now);
+        if step % 10 == 0 {
+            let round_trip = simulation.random.random_range(20..150) * MS;
+            gate.note_connection(AddressPrefix::V4((step as u32) << 8), Some(round_trip), now);
+        }
+        gate.step(Duration::default, now);
+        assert_eq!(gate.excess.percent(), 0, "at step {step}");
+    }
+    assert!(simulation.gate.has_lately_throttled(simulation.now));
+}
+
+#[test]
+fn separate_bursts_of_work_add_up_to_no_overload() {
+    let mut simulation = Simulation::new(50..51);
+    for _ in 0..40 {
+        for (delay, seconds) in [(Duration::from_secs(1), 1), (Duration::ZERO, 2)] {
+            *simulation.own_delay.lock() = delay;
+            simulation.run(500.0, seconds);
+            assert_eq!(simulation.gate.excess.percent(), 0);
+        }
+    }
+}
