@@ -69,7 +69,14 @@ These runs are of the version that needed a quorum's notes for every cause, as a
 | `surge --surge 3` | 2,387*; 3,980*; 3,523 | **58**; 112; **28%** | never; 11 s; never |
 
 **The last surge collapsed.** The versions that needed 2f + 1 notes had passed eight surges of nine, of which four were normal within 10 s, and none ended in timeouts. The one that failed met a stall of the crowded machine.
-We guess that a jam on some links leaves fewer than nine notes. So a note now says whether a full link is its cause, and 2f + 1 of those suffice again. **That combination has not been run in the model.**
+We guess that a jam on some links leaves fewer than nine notes. So a note now says whether a full link is its cause, and 2f + 1 of those suffice again.
+These runs of that final version were on the crowded machine. None collapsed, but two surges missed the target of 10 s.
+
+| Scenario | Answers a second in the trigger | After | Normal |
+|---|--:|--:|--:|
+| `surge --surge 3` | 3,989; 3,844; 4,135 | 112; 113; 110% | **never**; 10 s; **11 s** |
+| `machines` | 1,948 | 102% | 0 s |
+| `faults --short 0.7` | 1,140 | 108% | 6 s |
 
 With 2f + 1 notes for every cause, `machines` gave 1,162 and 1,229 answers a second. The first of those ended at 36%: the host withheld two cores, a needed validator lagged, and writers' calls rose to 1,500 a second and took the processors (KN33). The links had room.
 
@@ -82,7 +89,7 @@ With 2f + 1 notes for every cause, `machines` gave 1,162 and 1,229 answers a sec
 
 ## What it costs
 
-- Queries fail that patience might have served. The notes turned away 16,317 in the better run of `machines`. They can also come beside three faults that the others could nearly carry.
+- Queries fail that patience might have served. The notes turned away 2,883 in the last run of `machines`, and about 16,000 in one of `faults`, where none had failed before. That run had the earlier thresholds. They can also come beside three faults that the others could nearly carry.
 - A request for a hint has 1,200 bytes and not 256, but goes to one publisher and not to three. A dead or older publisher delays a hint by 250 ms. A datagram has room for 15 notes, so from 23 validators on only the file can prove an overload.
 - Each publisher keeps one more connection to each server, and calls it twice a second.
 - The code for admission and retries grew by about 400 lines. Nothing could go, since the schedule must still serve clients that have no notes.
