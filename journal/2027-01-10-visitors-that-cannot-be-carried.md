@@ -34,10 +34,23 @@ No pause between dials changes those counts, and headroom only moves the point. 
 | They replay notes | A real overload lasts 18 s longer. A device whose clock is slow can be shown an overload of the time that its clock shows, since a new visitor has no time reading. |
 | They withhold notes, or a clock is wrong by 15 s | Clients dial, as they did before. |
 | One of those has 2f + 1 retired keys, or notes from a copy of the network | 95% of the clients with an old file stay away for 20 s, and then dial. Notes name the network and not its history. |
-| A stranger delays its handshakes | With 16 sites, each a /24 or a /48, against 2f + 1 servers that have few other visitors, it has most visitors turned away. That is SK4, and is worse than before, when their other dials got through. |
+| A stranger delays its handshakes | With about 8 sites, each a /24 or a /48, against 2f + 1 servers, it has most visitors turned away. That is SK4, and is worse than before, when their other dials got through. |
 
 Two independent reviews found the last two rows. At first nothing bounded the absence of one client, and a dozen slow addresses had 75% turned away. After that was narrowed, one /28 still had 94% turned away, and one home could teach a server a round trip by which ordinary visitors seemed delayed.
 The cure has a cost: a real crowd behind fewer than 16 sites gets no notes for a full link. The model's 24 addresses now lie in as many /24s.
+
+A third independent review found that four sites were enough, and not the 16 that we had claimed. The witness went by the fourth quickest site. So four sites could teach it a short round trip, and ordinary visitors then seemed delayed and were the 16 witnesses. A note of 95% stood for most of a minute. We then found that one site was enough at 1,000 dials a second beside 200 visitors, and that a short processor could be taken for a full link.
+The witness now learns and judges by the median of the sites of the last 300 ms, or of the last 31 if those are more, each counted once. It learns only from 16 sites on, and allows more for chance when it has fewer sites than usual. `a_few_sites_cannot_teach` shows the fault.
+
+In this simulation of one gate, a stranger answers in 20 ms for a minute, and then in 1,300 ms, steadily or in pulses of 5 s. The visitors are 20 to 150 ms away. Each cell counts the runs, of 27, with a false note beside 10 or 50 visitors a second.
+
+| Witness | 4 sites | 6 | 7 | 8 | 10 |
+|---|--:|--:|--:|--:|--:|
+| The fourth quickest | 27 | 27 | 27 | 27 | 27 |
+| The median | 0 | 0 | 0 | 4 | 14 |
+
+So the 8 sites are measured, and no proof. A stranger below half of the sites still shifts the median within the visitors' own spread, and visitors in two groups, near and far, were not tried. Twelve simulated surges, of 1.3 and 3 times a link, got their note at the same step as before. The model of a whole network was not run again.
+With a window of 150 ms, a mild surge of visitors 10 to 400 ms away got its note after 1.2 s and not 0.55 s. Without the allowance for fewer sites, six that dialled 10,000 times a second got a note. The 32nd quickest of the last 128 sites held against 10, but a real crowd would need about 100 sites to move it.
 
 The first design needed 2f + 1 notes and a share under 80%. On twelve machines it did not collapse, but it turned a quarter away to the end. Four slow validators and three that lagged made seven notes, while the others' gates were 70 to 90% open. It now needs a quorum, and waits longer for a short processor.
 

@@ -5,7 +5,8 @@ use borsh::BorshSerialize;
 use std::time::Duration;
 
 /// A validator's word that, at that time, it had room for only a part of the new visitors.
-/// It never makes a client accept anything. Those of a quorum can end a query before it has called a server.
+/// It never makes a client accept anything. Those of n - f validators, or of 2f + 1 whose links are full, can end a query before it
+/// has called a server.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct OverloadNote {
     pub server: u16,

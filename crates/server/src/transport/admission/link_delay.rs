@@ -40,9 +40,13 @@ const NOISE_SHORTFALLS: f64 = 7.0;
 /// A queue that still stood would let another handshake end within this time, and four times its own round trip.
 const SILENCE: Duration = Duration::from_secs(2);
 
-/// A queue is beyond doubt once it has delayed so many sites within this time. A stranger must hold as many to feign it.
+/// A queue is witnessed once it has delayed so many sites within this time, and the median of the recent sites too.
+/// Far visitors may be among the former, so it is the median that a stranger must move. That takes about 8 sites (SK4).
 const WITNESSES_MIN: usize = 16;
 const WITNESS_LIFE: Duration = Duration::from_secs(3);
+/// The recent sites are those of this time, or as many more as it takes to have so many. The witnesses are a majority of those.
+const SITES_WINDOW: Duration = Duration::from_millis(300);
+const SITES_MIN: usize = 2 * WITNESSES_MIN - 1;
 /// A handshake is delayed if it takes this much longer than usual.
 const DELAYED_S: f64 = 0.01;
 
@@ -65,7 +69,7 @@ struct Handshake {
 #[derive(Default)]
 struct Recent(VecDeque<Handshake>);
 
-/// What the quickest of the recent handshakes usually takes.
+/// What the quickest, or the median, of the recent handshakes usually takes.
 #[derive(Default)]
 struct Usual {
     round_trip_s: f64,
@@ -78,22 +82,24 @@ struct Usual {
 pub struct LinkDelay {
     everyone: Recent,
     newcomers: Recent,
-    /// The same with one entry for each site, so that a few prompt visitors outweigh all the addresses of one.
+    /// The same with one entry for each site, so that all the addresses of one count as one visitor.
     sites: Recent,
     known: VecDeque<Handshake>,
     /// When each of the latest sites had a handshake delayed.
     witnesses: BTreeMap<AddressPrefix, Instant>,
     usual: Usual,
-    /// The addresses of one site can teach the other, but not this.
+    /// This is of the median, which a few sites can neither teach nor move.
     usual_of_sites: Usual,
+    /// Of how many sites that median was, on average.
+    usual_site_count: f64,
     learned_at: Instant,
 }
 
 impl Recent {
-    fn add(&mut self, new: Handshake, window: Duration) {
+    fn add(&mut self, new: Handshake, window: Duration, count_min: usize) {
         self.0.retain(|handshake| handshake.from != new.from);
         self.0.push_back(new);
-        while self.0.len() > HANDSHAKES_MAX || self.0.len() > ADDRESSES_MIN && new.at - self.0[0].at > window {
+        while self.0.len() > HANDSHAKES_MAX || self.0.len() > count_min && new.at - self.0[0].at > window {
             self.0.pop_front();
         }
     }
@@ -104,7 +110,15 @@ impl Recent {
     }
 
     fn quickest(&self) -> Duration {
-        *Vec::from_iter(self.0.iter().map(|handshake| handshake.round_trip)).select_nth_unstable(OUTLIERS).1
+        self.nth_quickest(OUTLIERS)
+    }
+
+    fn median(&self) -> Duration {
+        self.nth_quickest((self.0.len() - 1) / 2)
+    }
+
+    fn nth_quickest(&self, rank: usize) -> Duration {
+        *Vec::from_iter(self.0.iter().map(|handshake| handshake.round_trip)).select_nth_unstable(rank).1
     }
 }
 
@@ -129,13 +143,23 @@ impl Usual {
 impl LinkDelay {
     pub fn new(now: Instant) -> Self {
         let (everyone, newcomers, sites, known, witnesses, usual, usual_of_sites) = Default::default();
-        Self { everyone, newcomers, sites, known, witnesses, usual, usual_of_sites, learned_at: now }
+        Self {
+            everyone,
+            newcomers,
+            sites,
+            known,
+            witnesses,
+            usual,
+            usual_of_sites,
+            usual_site_count: 0.0,
+            learned_at: now,
+        }
     }
 
     pub fn note_handshake(&mut self, from: AddressPrefix, round_trip: Duration, now: Instant) {
         let new = Handshake { from, round_trip, at: now };
-        self.everyone.add(new, WINDOW);
-        self.sites.add(Handshake { from: from.site(), ..new }, WINDOW);
+        self.everyone.add(new, WINDOW, ADDRESSES_MIN);
+        self.sites.add(Handshake { from: from.site(), ..new }, SITES_WINDOW, SITES_MIN);
         if round_trip.as_secs_f64() > self.usual.round_trip_s + DELAYED_S {
             self.witnesses.retain(|_, at| now - *at < WITNESS_LIFE);
             if self.witnesses.len() < 2 * WITNESSES_MIN {
@@ -143,7 +167,7 @@ impl LinkDelay {
             }
         }
         if !self.known.iter().any(|known| known.from == from && now - known.at < NEWCOMER_INTERVAL) {
-            self.newcomers.add(new, NEWCOMERS_WINDOW);
+            self.newcomers.add(new, NEWCOMERS_WINDOW, ADDRESSES_MIN);
             self.known.push_back(new);
             self.known.drain(..self.known.len().saturating_sub(HANDSHAKES_MAX));
         }
@@ -151,9 +175,11 @@ impl LinkDelay {
 
     /// Whether many sites have met a queue. It allows twice as much for chance as the estimate does, since more depends on it.
     pub fn is_witnessed(&self, now: Instant) -> bool {
+        // The median of fewer sites varies more, and whoever shuts the gate makes them fewer.
+        let scarcity = (self.usual_site_count / self.sites.0.len() as f64).max(1.0).sqrt();
         self.witnesses.values().filter(|&&at| now - at < WITNESS_LIFE).count() >= WITNESSES_MIN
-            && self.sites.ends().is_some()
-            && self.usual_of_sites.delay_s(self.sites.quickest().as_secs_f64(), 2.0 * NOISE_SHORTFALLS) > DELAYED_S
+            && self.usual_of_sites.delay_s(self.sites.median().as_secs_f64(), 2.0 * scarcity * NOISE_SHORTFALLS)
+                > DELAYED_S
     }
 
     pub fn usual_round_trip_s(&self) -> f64 {
@@ -189,8 +215,10 @@ impl LinkDelay {
             }
             _ => {
                 self.usual.learn(quickest_s, elapsed_s);
-                if self.sites.ends().is_some() {
-                    self.usual_of_sites.learn(self.sites.quickest().as_secs_f64(), elapsed_s);
+                if self.sites.0.len() >= WITNESSES_MIN {
+                    self.usual_of_sites.learn(self.sites.median().as_secs_f64(), elapsed_s);
+                    self.usual_site_count +=
+                        (self.sites.0.len() as f64 - self.usual_site_count) / self.usual_of_sites.weight;
                 }
             }
         }

@@ -3,7 +3,11 @@
 use super::*;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+use troth_model::OverloadNote;
 
 const MS: Duration = Duration::from_millis(1);
 /// What the link carries in a second, and what a visit and a refusal take of that.
@@ -252,6 +256,46 @@ fn the_addresses_of_one_ipv4_site_have_nobody_turned_away() {
 fn one_site_cannot_teach_a_round_trip_by_which_ordinary_visitors_testify_for_it() {
     for seed in 0..3 {
         assert_eq!(percent_beside_stranger(|n| AddressPrefix::V6((n % 256).into()), 300, 10.0, seed), 0);
+    }
+}
+
+#[test]
+fn a_few_sites_cannot_teach_a_round_trip_by_which_ordinary_visitors_testify_for_them() {
+    fn address<const SITES: u32>(n: u32) -> AddressPrefix {
+        AddressPrefix::V6((u64::from(n % SITES) << 16) | u64::from(n >> 16))
+    }
+    for (seed, visitors_per_s) in [(0, 10.0), (1, 10.0), (2, 20.0), (3, 50.0)] {
+        let percents = [address::<4>, address::<6>].map(|from| percent_beside_stranger(from, 60, visitors_per_s, seed));
+        assert_eq!(percents, [0, 0], "beside {visitors_per_s} visitors a second");
+    }
+}
+
+/// Runs `shortage` after a calm minute, and returns the `percent` of the note, which must have a figure.
+fn note_after(distances: Range<u32>, addresses: u32, shortage: impl FnOnce(&mut Simulation) -> Outcome) -> u8 {
+    let (mut simulation, note) = (Simulation { addresses, ..Simulation::new(distances) }, Arc::<AtomicU8>::default());
+    simulation.gate = simulation.gate.reporting_to(note.clone());
+    simulation.run(0.4 * CAPACITY, 60);
+    let outcome = shortage(&mut simulation);
+    assert!(simulation.gate.excess.percent() > 0, "{:?}, {addresses}: {outcome:?}", simulation.distances);
+    note.load(Relaxed)
+}
+
+#[test]
+fn a_full_link_sets_its_bit_within_a_second_also_for_a_crowd_at_24_sites() {
+    for (distances, addresses) in [(50..51, u32::MAX), (10..400, u32::MAX), (50..51, 24 << 8), (20..150, 24 << 8)] {
+        let note = note_after(distances.clone(), addresses, |simulation| simulation.run(3.0 * CAPACITY, 1));
+        assert_ne!(note & OverloadNote::FULL_LINK, 0, "{distances:?}, {addresses}");
+    }
+}
+
+#[test]
+fn a_short_processor_leaves_the_bit_for_a_full_link_clear() {
+    for distances in [50..51, 10..400] {
+        let note = note_after(distances, u32::MAX, |simulation| {
+            *simulation.own_delay.lock() = Duration::from_secs(1);
+            simulation.run(0.4 * CAPACITY, 10)
+        });
+        assert_eq!(note & OverloadNote::FULL_LINK, 0);
     }
 }
 
