@@ -50,3 +50,4 @@ No interface is quicker. Each new build had one round like those of 0.3.0 and on
 
 The goal was 220 µs, against 297. `scripts/measure-server capped` gave no figure for any build, on 45M rows that 0.3.0 had loaded.
 Our wrapper had saved the seed with a newline, which the load of 0.3.0 refused. The new builds each had a copy of the folder, made by `cp -a`, and all five of their runs were stopped after 150 s. Their servers' logs were not kept.
+The likely cause is the guard against restored disks. In a small trial afterwards, a lone validator waited on such a copy, in 0.3.0 too, and was ready at once on a folder that had not been copied. So let all builds take turns on one folder.
