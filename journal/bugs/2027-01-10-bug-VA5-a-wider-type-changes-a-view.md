@@ -1,5 +1,5 @@
 ---
-state: fixed
+state: partly fixed
 ---
 
 # VA5: a wider type changes what a view answers

@@ -1,5 +1,5 @@
 ---
-state: fixed
+state: partly fixed
 ---
 
 # WR11: a write took an erased value for one that was not erased
