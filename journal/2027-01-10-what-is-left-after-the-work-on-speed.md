@@ -40,11 +40,11 @@ The second surge was not valid, since its load was not carried even before the t
 ## Bugs
 
 RF3, WR10, PN1, PN2, PN3, OP8, OP11, KN1, KN39, DR13, CL9, DV1 and MA10 are fixed, the first two under rules 5 only. WR11, VA5, KN10 and CL13 are partly fixed, and the fix of KN10 refuses some queries that it should answer (DZ1).
-KN4, KN5, KN16, UK2 and the forks in the README are as they were. The README has 140 rows of known issues, and 46 of them have no test.
+KN4, KN5, KN16, UK2 and the forks in the README are as they were. The README has 141 rows of known issues, and 47 of them have no test.
 
 ## The suite
 
 - The last work was refused for one test whose port another test's server had taken. [That cause](2027-01-10-ports-of-tests.md) is gone, and [two more](2027-01-10-tests-that-raced-the-clock.md).
 - `batches` still needs a query to beat a replay, so it can fail by chance. `bench::impatient_visitors_connect_with_tls_once_each` counted 53 spare calls once, when it was run beside the rest of the suite. It then passed eight times at a higher priority.
-- In that same run, `backups::the_newest_data_counts_though_its_server_has_not_voted_since` waited in vain for a server to become ready. It then passed six times, and its cause is unknown. It may be a halt of the product.
+- In that same run, `backups::the_newest_data_counts_though_its_server_has_not_voted_since` waited in vain for a server to become ready. It then passed six times, and its cause is unknown. It may be a halt of the product (TW4).
 - Both of the browser's downloads are within 600 bytes of their ceilings, and any change moves them by a few hundred.
